@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use gridlog_protocol::{Member, Membership, NodeId, Placement, Role, ShardId};
 
-use crate::{Domain, Shape};
+use crate::Shape;
 
 /// Another change has made the plan out of date.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,6 +57,21 @@ pub fn name_stem(roles: &BTreeSet<Role>, shard: Option<ShardId>) -> String {
     }
 }
 
+/// The member whose host and zone suit `new` best, in a cluster that has zones on several hosts:
+/// they have the fewest nodes that do its job. A zone that `new` has already is kept.
+pub fn least_crowded<'a>(membership: &'a Membership, new: &Member) -> Option<&'a Member> {
+    let sets = membership.fault_sets();
+    if sets.is_one_machine() {
+        return None;
+    }
+    let members = || membership.nodes.iter();
+    let peers = members().filter(|(_, it)| (&it.roles, it.shard) == (&new.roles, new.shard));
+    let peers = Vec::from_iter(peers.map(|(&id, _)| id));
+    let suits = |zone: &String| !zone.is_empty() && (new.zone.is_empty() || new.zone == *zone);
+    let fit = members().filter(|(_, it)| suits(&it.zone));
+    fit.min_by_key(|&(&id, _)| sets.crowding(id, &peers)).map(|(_, member)| member)
+}
+
 /// An acceptor joins as a spare.
 pub fn add(membership: &mut Membership, member: Member) -> NodeId {
     let id = membership.next_id;
@@ -103,8 +118,7 @@ pub fn pass_seat(
 ) -> Result<(), Stale> {
     require_node(membership, holder)?;
     require_node(membership, successor)?;
-    let seats = membership.grid.columns.iter_mut().flatten();
-    seats.filter(|seat| **seat == holder).for_each(|seat| *seat = successor);
+    membership.pass_seat(holder, successor);
     Ok(())
 }
 
@@ -156,12 +170,8 @@ pub fn reshape(
     }
     let mut columns = membership.grid.columns.clone();
     columns.resize(width, Vec::new());
-    let crowding = |column: &[NodeId], node: NodeId| {
-        [Domain::Zone, Domain::Host].map(|domain| {
-            let place = |it| domain.key(&membership.nodes[&it]);
-            column.iter().filter(|&&other| place(other) == place(node)).count()
-        })
-    };
+    let sets = membership.fault_sets();
+    let crowding = |column: &[NodeId], node: NodeId| sets.crowding(node, column);
     for column in &mut columns {
         column.retain(|&node| is_up(node));
         while column.len() > rows {

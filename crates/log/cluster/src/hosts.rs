@@ -39,13 +39,23 @@ pub struct Host {
 
 /// Reads a hosts file, in which `#` begins a comment.
 pub fn parse(text: &str) -> Result<Vec<Host>, String> {
-    let mut hosts: Vec<Host> = Vec::new();
+    let (mut hosts, mut first_unzoned) = (Vec::<Host>::new(), None);
     for (number, line) in gridlog_text::numbered_lines(text) {
         let line = line.split('#').next().unwrap_or_default();
         let at_line = |fault| format!("line {number}: {fault}");
         let Some(host) = parse_line(line).map_err(at_line)? else { continue };
         host.check_after(&hosts).map_err(at_line)?;
+        if host.is_server() && host.zone.is_empty() {
+            first_unzoned.get_or_insert((number, host.name.clone()));
+        }
         hosts.push(host);
+    }
+    if let Some((number, name)) = first_unzoned
+        && hosts.iter().any(|host| host.is_server() && !host.zone.is_empty())
+    {
+        return Err(format!(
+            "line {number}: {name} has no zone, though other hosts do; give every host its zone, or none"
+        ));
     }
     if hosts.is_empty() {
         return Err("it names no hosts; write one `HOST [ZONE] [ROLE,...]` a line".into());
@@ -91,6 +101,11 @@ fn resembles(zone: &str, role: Role) -> bool {
 }
 
 impl Host {
+    /// Whether it is not just a frontend's host.
+    pub(crate) fn is_server(&self) -> bool {
+        self.roles != [Role::Sidecar].into()
+    }
+
     /// Refuses what would make one machine or one zone count as two, or a heading as a machine.
     fn check_after(&self, earlier: &[Host]) -> Result<(), String> {
         let Host { name, zone, .. } = self;
@@ -182,7 +197,9 @@ pub fn spread(
         let group = stateful.unwrap_or(Group::Stateless(role.copied()));
         groups.entry(group).or_default().push(id);
     }
-    let mut sites: Vec<_> = hosts.iter().map(|host| Site { host, nodes: 0, peers: 0 }).collect();
+    let is_second = second_of_two(hosts);
+    let site = |host| Site { host, is_second_of_two: is_second(host), nodes: 0, peers: 0 };
+    let mut sites = Vec::from_iter(hosts.iter().map(site));
     for (group, ids) in groups {
         sites.iter_mut().for_each(|site| site.peers = 0);
         let mut zones: BTreeMap<&str, usize> = BTreeMap::new();
@@ -199,8 +216,25 @@ pub fn spread(
     Ok(())
 }
 
+/// Tells whether a host is in the second of just two zones, or is the second of just two hosts.
+///
+/// One of two places must hold most of each column and shard. If that is always the first, the
+/// cluster serves and trims its log without the second.
+fn second_of_two(hosts: &[Host]) -> impl Fn(&Host) -> bool {
+    let takes_data = |host: &&Host| {
+        host.roles.is_empty() || !host.roles.is_disjoint(&[Role::Acceptor, Role::Replica].into())
+    };
+    let hosts = Vec::from_iter(hosts.iter().filter(takes_data));
+    let zones = BTreeSet::from_iter(hosts.iter().map(|host| &host.zone)).len();
+    move |host| match zones {
+        2 => host.zone != hosts[0].zone,
+        _ => hosts.len() == 2 && host != hosts[0],
+    }
+}
+
 struct Site<'a> {
     host: &'a Host,
+    is_second_of_two: bool,
     nodes: u16,
     /// How many of its nodes are of the group being placed.
     peers: usize,
@@ -217,8 +251,8 @@ impl Site<'_> {
     fn cost(&self, group: Group, peers_in_zone: usize) -> impl Ord + use<> {
         // Quorums need an even spread over zones. Other roles need only be present in each.
         let crowding = match group {
-            Group::Stateless(_) => peers_in_zone.min(1),
-            Group::Column(_) | Group::Shard(_) => peers_in_zone,
+            Group::Stateless(_) => (peers_in_zone.min(1), false),
+            Group::Column(_) | Group::Shard(_) => (peers_in_zone, self.is_second_of_two),
         };
         (self.peers, crowding, self.nodes, self.host.roles.is_empty(), peers_in_zone)
     }

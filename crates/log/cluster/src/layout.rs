@@ -41,10 +41,10 @@ pub struct Layout {
     /// Groups of replicas, which split the data between them [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub shards: Option<u16>,
-    /// Replicas of each shard [default: Q + 1]
+    /// Replicas of each shard [default: one more than --copies or Q, or enough that so many outlast a zone]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub replicas: Option<u16>,
-    /// Replicas of each shard that must save a slot before it is trimmed [default: Q, or as many as outlast a zone]
+    /// Replicas of each shard that must save a slot before it is trimmed [default: Q, or as many of --replicas as outlast a zone]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..))]
     pub copies: Option<u16>,
     /// Volumes that you expect, to deal evenly over the shards: FILES TRAFFIC NAME a line
@@ -97,6 +97,8 @@ pub enum LayoutError {
     Volumes(PathBuf, String),
     #[error("zone {0:?} has too few hosts to keep {1} as spares; add hosts that name no role")]
     TooFewForSpares(String, u16),
+    #[error("{0} copies need as many replicas of each shard; ask for more, or for fewer --copies")]
+    TooFewForCopies(usize),
 }
 
 impl Layout {
@@ -152,6 +154,11 @@ impl Layout {
             healing: Default::default(),
         };
         membership.check()?;
+        if let Some(copies) = membership.copies
+            && copies > membership.copies_to_trim(ShardId(0))
+        {
+            return Err(LayoutError::TooFewForCopies(copies));
+        }
         Ok(membership)
     }
 
@@ -269,9 +276,13 @@ impl Layout {
         self.write_quorum.unwrap_or(self.shape().majority())
     }
 
-    /// Trimming waits for `Q` replicas, so it takes one more to go on while one is down.
-    fn replicas(&self) -> u16 {
-        self.replicas.unwrap_or(self.write_quorum().saturating_add(1))
+    pub(crate) fn copies(&self) -> u16 {
+        self.copies.unwrap_or(self.write_quorum())
+    }
+
+    /// It takes one more than trimming waits for to go on while one is down.
+    pub(crate) fn replicas(&self) -> u16 {
+        self.replicas.unwrap_or(self.copies().max(self.write_quorum()).saturating_add(1))
     }
 }
 

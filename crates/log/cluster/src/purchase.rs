@@ -106,7 +106,7 @@ mod tests {
             let hosts = hosts::parse(&String::from_iter(lines)).unwrap();
             let first = layout.config_on(&hosts, 7400).unwrap().first;
             assert_eq!(first.nodes.len(), hosts.len() + 3);
-            assert_eq!(crate::Domain::Host.members(&first).len(), hosts.len());
+            assert_eq!(first.fault_sets().of_kind(crate::Domain::Host).count(), hosts.len());
             assert_eq!(Tolerance::of(&first).zone.unwrap().0, Loss::Nothing);
 
             let mut enough = Layout::default();

@@ -6,22 +6,10 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+pub use gridlog_protocol::membership::{host_key, zone_key};
 use gridlog_protocol::{Member, Membership};
 
 use crate::hosts::{check_address, split_address};
-
-/// What all the spellings of one host have in common.
-pub fn host_key(host: &str) -> String {
-    match in_brackets(host).and_then(|it| it.parse::<Ipv6Addr>().ok()) {
-        Some(address) => address.to_canonical().to_string(),
-        None => host.trim_end_matches('.').to_lowercase(),
-    }
-}
-
-/// What all the spellings of one zone have in common.
-pub fn zone_key(zone: &str) -> String {
-    zone.trim().to_lowercase().replace(['_', ' '], "-")
-}
 
 /// Whether a host's name, with or without a port, means loopback on every machine.
 pub fn names_loopback(host: &str) -> bool {

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
+use gridlog_protocol::membership::{CopyRule, Domain, FaultSet, FaultSets};
+use gridlog_protocol::{Membership, NodeId, Role, ShardId};
 use strum::VariantArray;
-
-use crate::hosts::{host_key, split_address, zone_key};
 
 /// What it costs to lose some nodes for good, mildest first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,72 +19,21 @@ pub enum Loss {
     Data(String),
 }
 
-/// Nodes that may fail together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
-#[strum(serialize_all = "snake_case")]
-pub enum Domain {
-    Node,
-    Host,
-    Zone,
-}
-
-impl Domain {
-    /// The zone of the nodes that were given none. They may all be in one.
-    pub const UNNAMED_ZONE: &str = "(none given)";
-
-    fn name(self, member: &Member) -> &str {
-        match self {
-            Domain::Node => &member.name,
-            Domain::Host => split_address(&member.address).unwrap_or_default().0,
-            Domain::Zone if member.zone.is_empty() => Domain::UNNAMED_ZONE,
-            Domain::Zone => &member.zone,
-        }
-    }
-
-    /// What all the members of this one's domain have in common, however they spell its name.
-    pub(crate) fn key(self, member: &Member) -> String {
-        match self {
-            Domain::Node => member.name.clone(),
-            Domain::Host => host_key(self.name(member)),
-            Domain::Zone => zone_key(self.name(member)),
-        }
-    }
-
-    /// The name and the members of each domain of this kind.
-    pub fn members(self, membership: &Membership) -> BTreeMap<String, BTreeSet<NodeId>> {
-        let mut domains = BTreeMap::new();
-        for (&id, member) in &membership.nodes {
-            let first = || (self.name(member).to_owned(), BTreeSet::new());
-            domains.entry(self.key(member)).or_insert_with(first).1.insert(id);
-        }
-        domains.into_values().collect()
-    }
-}
-
 /// Disks that may hold the only copies of an acknowledged write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Copies {
     Shard(ShardId),
-    WriteQuorum,
+    /// A write quorum of this column.
+    WriteQuorum(usize),
 }
 
-impl Copies {
-    /// Those that lie wholly on these nodes.
-    fn among(membership: &Membership, nodes: &BTreeSet<NodeId>) -> Vec<Copies> {
-        let is_among = |node| nodes.contains(&node);
-        let shards: BTreeSet<_> = shards_of(membership, nodes).collect();
-        let shards = shards.into_iter().filter(|&it| membership.replicas_of(it).all(is_among));
-        let quorum = membership.grid.is_write_quorum(is_among).then_some(Copies::WriteQuorum);
-        shards.map(Copies::Shard).chain(quorum).collect()
-    }
-
-    /// How many disks they are.
-    pub fn count(self, membership: &Membership) -> usize {
-        match self {
-            Copies::Shard(shard) => membership.replicas_of(shard).count(),
-            Copies::WriteQuorum => membership.grid.write_quorum,
-        }
-    }
+/// One thing that goes wrong when some nodes are lost, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Harm {
+    Data(Copies),
+    NoQuorum,
+    NoRole(Role),
+    NoTrimming(ShardId),
 }
 
 /// A host or zone that holds every copy of some writes.
@@ -94,34 +42,97 @@ pub struct Concentration {
     pub domain: Domain,
     pub name: String,
     pub copies: Copies,
+    /// The nodes there that have those copies.
+    pub holders: Vec<NodeId>,
 }
 
 impl Concentration {
     pub fn all(membership: &Membership) -> Vec<Concentration> {
-        let mut all = Vec::new();
-        for domain in [Domain::Host, Domain::Zone] {
-            for (name, nodes) in domain.members(membership) {
-                let found = |copies| Concentration { domain, name: name.clone(), copies };
-                all.extend(Copies::among(membership, &nodes).into_iter().map(found));
+        Risks::of(membership).concentrations()
+    }
+}
+
+/// Says what the loss of any nodes does to one membership.
+pub(crate) struct Risks<'a> {
+    pub membership: &'a Membership,
+    pub sets: FaultSets,
+    pub rules: BTreeMap<ShardId, CopyRule>,
+}
+
+impl<'a> Risks<'a> {
+    pub fn of(membership: &'a Membership) -> Risks<'a> {
+        Risks { membership, sets: membership.fault_sets(), rules: membership.copy_rules() }
+    }
+
+    /// All that goes wrong without the nodes that are `down`, worst first.
+    pub fn harms(&self, down: &BTreeSet<NodeId>) -> Vec<Harm> {
+        let (membership, up) = (self.membership, |node| !down.contains(&node));
+        let mut all = Vec::from_iter(self.copies_among(down).map(|(it, _)| Harm::Data(it)));
+        all.extend((!membership.grid.is_write_quorum(up)).then_some(Harm::NoQuorum));
+        let is_gone = |&role: &Role| !membership.servers_with_role(role).any(up);
+        all.extend(Role::VARIANTS.iter().copied().filter(is_gone).map(Harm::NoRole));
+        let is_short = |shard: &ShardId| !self.rules[shard].saved_by_enough(up);
+        all.extend(self.shards_of(down).into_iter().filter(is_short).map(Harm::NoTrimming));
+        all
+    }
+
+    pub fn describe(&self, harm: Harm, down: &BTreeSet<NodeId>) -> Loss {
+        match harm {
+            Harm::Data(copies) => Loss::Data(copies.to_string()),
+            Harm::NoQuorum => Loss::Service("an acceptor of every write quorum".into()),
+            Harm::NoRole(role) => Loss::Service(format!("every {role}")),
+            Harm::NoTrimming(shard) => {
+                let rule = &self.rules[&shard];
+                Loss::Trimming(match rule.lacks_copy_outside(|node| !down.contains(&node)) {
+                    Some(place) => format!("every replica of shard {shard} outside {place}"),
+                    None => format!(
+                        "one of the {} replicas of shard {shard} that trimming needs",
+                        rule.copies
+                    ),
+                })
             }
+        }
+    }
+
+    pub fn concentrations(&self) -> Vec<Concentration> {
+        let mut all = Vec::new();
+        for FaultSet { domain, name, nodes } in self.sets.iter() {
+            let found = |(copies, holders)| Concentration {
+                domain: *domain,
+                name: name.clone(),
+                copies,
+                holders,
+            };
+            all.extend(self.copies_among(nodes).map(found));
         }
         all
     }
 
-    /// One that `after` has, though those copies were spread in `before`. The copies of a new shard
-    /// count as spread if those of any shard were.
-    fn added(before: &Membership, after: &Membership) -> Option<Concentration> {
-        let (had, shards) = (Concentration::all(before), before.shards());
-        Concentration::all(after).into_iter().find(|new| {
-            let was_spread =
-                |copies| !had.iter().any(|old| (old.domain, old.copies) == (new.domain, copies));
-            match new.copies {
-                Copies::Shard(shard) if !shards.contains(&shard) => {
-                    shards.iter().copied().map(Copies::Shard).any(was_spread)
-                }
-                copies => was_spread(copies),
-            }
+    /// The copies that lie wholly on these nodes, each with the nodes that hold it.
+    pub fn copies_among(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+    ) -> impl Iterator<Item = (Copies, Vec<NodeId>)> {
+        let grid = &self.membership.grid;
+        let shards = self.shards_of(nodes).into_iter().map(|shard| {
+            let replicas = &self.rules[&shard].replicas;
+            (Copies::Shard(shard), replicas, replicas.len())
+        });
+        let columns = grid.columns.iter().enumerate();
+        let columns =
+            columns.map(|(index, it)| (Copies::WriteQuorum(index), it, grid.write_quorum));
+        shards.chain(columns).filter_map(|(copies, group, enough)| {
+            let holders = Vec::from_iter(group.iter().copied().filter(|it| nodes.contains(it)));
+            (holders.len() >= enough).then_some((copies, holders))
         })
+    }
+
+    fn shards_of(&self, nodes: &BTreeSet<NodeId>) -> BTreeSet<ShardId> {
+        nodes.iter().filter_map(|id| self.membership.nodes.get(id)?.shard).collect()
+    }
+
+    fn loss(&self, down: &BTreeSet<NodeId>) -> Loss {
+        self.harms(down).first().map_or(Loss::Nothing, |&harm| self.describe(harm, down))
     }
 }
 
@@ -141,101 +152,40 @@ impl Tolerance {
 
     /// What it survives while the nodes in `down` are lost already.
     pub fn without(membership: &Membership, down: &BTreeSet<NodeId>) -> Tolerance {
-        let worst = |domain| worst(membership, down, domain);
-        let zoned = membership.nodes.values().any(|member| !member.zone.is_empty());
+        let risks = Risks::of(membership);
+        let loss = |nodes: &BTreeSet<_>, name: &String| (risks.loss(&(nodes | down)), name.clone());
+        let worst = |domain| risks.sets.of_kind(domain).map(|it| loss(&it.nodes, &it.name)).max();
+        let nodes = membership.nodes.iter().map(|(&id, it)| loss(&[id].into(), &it.name));
+        let nothing = || (Loss::Nothing, String::new());
         Tolerance {
-            node: worst(Domain::Node),
-            host: worst(Domain::Host),
-            zone: zoned.then(|| worst(Domain::Zone)),
+            node: nodes.max().unwrap_or_else(nothing),
+            host: worst(Domain::Host).unwrap_or_else(nothing),
+            zone: worst(Domain::Zone),
         }
     }
-}
-
-/// A way in which a change of membership gives up redundancy, which the operator must confirm.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Weakening {
-    #[error("shard {0} would be left with one copy of its data")]
-    OneCopy(ShardId),
-    #[error("the cluster would stop serving without node {node}, which would hold {holds}")]
-    ServiceAtRisk { node: String, holds: String },
-    #[error("the cluster could lose data with node {node}, which would hold {holds}")]
-    DataAtRisk { node: String, holds: String },
-    #[error("the cluster could lose data with {} {}, which would hold {}", .0.domain, .0.name, .0.copies)]
-    Concentration(Concentration),
-    #[error("writes would stop once the log is full without node {node}, which would hold {holds}")]
-    TrimmingAtRisk { node: String, holds: String },
-}
-
-impl Weakening {
-    /// What `after` gives up that `before` had. A risk that the cluster already runs does not count.
-    pub fn between(before: &Membership, after: &Membership) -> Option<Weakening> {
-        let had = before.replicas_by_shard();
-        // A new shard is compared with the best that there was.
-        let most = had.values().map(Vec::len).max().unwrap_or(0);
-        let had_copies = |shard| had.get(&shard).map_or(most, Vec::len) > 1;
-        let mut shards = after.replicas_by_shard().into_iter();
-        if let Some((shard, _)) = shards.find(|(shard, has)| has.len() == 1 && had_copies(*shard)) {
-            return Some(Weakening::OneCopy(shard));
-        }
-        let [(was, _), (is, node)] =
-            [before, after].map(|it| worst(it, &BTreeSet::new(), Domain::Node));
-        match (was, is, Concentration::added(before, after)) {
-            (was, Loss::Data(holds), _) if !matches!(was, Loss::Data(_)) => {
-                Some(Weakening::DataAtRisk { node, holds })
-            }
-            (.., Some(concentration)) => Some(Weakening::Concentration(concentration)),
-            (Loss::Nothing | Loss::Trimming(_), Loss::Service(holds), _) => {
-                Some(Weakening::ServiceAtRisk { node, holds })
-            }
-            (Loss::Nothing, Loss::Trimming(holds), _) => {
-                Some(Weakening::TrimmingAtRisk { node, holds })
-            }
-            _ => None,
-        }
-    }
-}
-
-fn worst(membership: &Membership, down: &BTreeSet<NodeId>, domain: Domain) -> (Loss, String) {
-    let domains = domain.members(membership).into_iter();
-    let losses = domains.map(|(name, nodes)| (Loss::of(membership, &(&nodes | down)), name));
-    losses.max().unwrap_or((Loss::Nothing, String::new()))
 }
 
 impl Loss {
     pub fn of(membership: &Membership, down: &BTreeSet<NodeId>) -> Loss {
-        let (grid, up) = (&membership.grid, |node| !down.contains(&node));
-        if let Some(copies) = Copies::among(membership, down).first() {
-            return Loss::Data(copies.to_string());
-        }
-        if !grid.is_write_quorum(up) {
-            return Loss::Service("an acceptor of every write quorum".into());
-        }
-        let is_gone = |&&role: &&Role| !membership.servers_with_role(role).any(up);
-        if let Some(role) = Role::VARIANTS.iter().find(is_gone) {
-            return Loss::Service(format!("every {role}"));
-        }
-        let is_short = |&shard: &ShardId| {
-            !membership.saved_by_enough(&Vec::from_iter(membership.replicas_of(shard)), up)
-        };
-        match shards_of(membership, down).find(is_short) {
-            Some(shard) => Loss::Trimming(format!(
-                "one of the {} replicas of shard {shard} that trimming needs",
-                membership.copies_to_trim(shard)
-            )),
-            None => Loss::Nothing,
-        }
+        Risks::of(membership).loss(down)
     }
 }
 
-fn shards_of(membership: &Membership, nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = ShardId> {
-    nodes.iter().filter_map(|id| membership.nodes.get(id)?.shard)
+/// Says how many disks may be lost or damaged with no loss of data.
+pub fn bad_disks(membership: &Membership) -> String {
+    let copies = membership.placement.shards().into_iter().map(|it| membership.copies_to_trim(it));
+    format!(
+        "Bad disks tolerated: {} in each column of acceptors, and {} in each shard.",
+        membership.grid.write_quorum.saturating_sub(1),
+        copies.min().unwrap_or(0).saturating_sub(1)
+    )
 }
 
 impl fmt::Display for Copies {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Copies::Shard(shard) => write!(f, "every replica of shard {shard}"),
-            Copies::WriteQuorum => write!(f, "a whole write quorum of acceptors"),
+            Copies::WriteQuorum(_) => write!(f, "a whole write quorum of acceptors"),
         }
     }
 }

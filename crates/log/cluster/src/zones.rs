@@ -20,7 +20,8 @@ impl Layout {
         let zones = by_zone(&working);
         let is_zoned = are_in_three_zones(&working) && !self.plain;
         let has_room = zones.values().all(|hosts| hosts.len() >= SHAPE.columns.into());
-        let layout = if is_zoned && has_room { self.with_zone_defaults() } else { self.clone() };
+        let layout = if is_zoned { self.with_replicas_for(zones.len()) } else { self.clone() };
+        let layout = if is_zoned && has_room { layout.with_zone_defaults() } else { layout };
         layout.config(|first| {
             hosts::spread(first, &working, base_port)?;
             add_spares(first, &spare, base_port)?;
@@ -43,8 +44,15 @@ impl Layout {
             proxies: one_each(self.proxies),
             unbatchers: one_each(self.unbatchers),
             grid: self.grid.or(Some(SHAPE)),
-            ..self.clone()
+            ..self.with_replicas_for(LEAST_ZONES.into())
         }
+    }
+
+    /// Fills in enough replicas for trimming to have all its copies while one of the zones is down.
+    fn with_replicas_for(&self, zones: usize) -> Layout {
+        let is_enough = |&count: &u16| outlasting(count.into(), zones) >= self.copies().into();
+        let replicas = self.replicas.or((self.replicas()..=u16::MAX).find(is_enough));
+        Layout { replicas, ..self.clone() }
     }
 
     /// The hosts of `gridlog up --zones`. Zone `z1` has 127.0.1.1, 127.0.1.2 and so on.
@@ -66,9 +74,18 @@ pub fn are_in_three_zones(hosts: &[Host]) -> bool {
     zones.len() >= LEAST_ZONES.into() && !zones.contains_key("")
 }
 
+/// The zone that the members on `host` are in, which a node that is put there takes too. A cluster
+/// on one machine has none, since its zones are only labels.
+pub fn zone_of_host<'a>(membership: &'a Membership, host: &str) -> Option<&'a str> {
+    let machine = membership.machine_key(host);
+    let is_here = |member: &&Member| membership.machine_key(member.host()) == machine;
+    let zoned = membership.nodes.values().filter(|it| !it.zone.is_empty()).find(is_here)?;
+    (!membership.fault_sets().is_one_machine()).then_some(&zoned.zone)
+}
+
 fn by_zone(hosts: &[Host]) -> BTreeMap<&str, Vec<&Host>> {
     let mut zones = BTreeMap::<_, Vec<_>>::new();
-    let servers = hosts.iter().filter(|host| host.roles != [Role::Sidecar].into());
+    let servers = hosts.iter().filter(|host| host.is_server());
     servers.for_each(|host| zones.entry(&*host.zone).or_default().push(host));
     zones
 }
@@ -107,8 +124,14 @@ fn add_spares(first: &mut Membership, hosts: &[Host], base_port: u16) -> Result<
 }
 
 /// The most copies for which trimming can wait while a zone is down, if that is below the write
-/// quorum. It is never one, since a single bad disk would then lose data.
+/// quorum, as it is only if the user has asked for few replicas. It is never one, since
+/// a single bad disk would then lose data.
 fn copies_without_a_zone(first: &Membership, zones: usize) -> Option<usize> {
     let replicas = first.replicas_by_shard().values().map(Vec::len).min()?;
-    Some((replicas - replicas.div_ceil(zones)).max(2)).filter(|&it| it < first.grid.write_quorum)
+    Some(outlasting(replicas, zones).max(2)).filter(|&it| it < first.grid.write_quorum)
+}
+
+/// How many of a shard's replicas are left without the zone that has most of them.
+fn outlasting(replicas: usize, zones: usize) -> usize {
+    replicas - replicas.div_ceil(zones)
 }

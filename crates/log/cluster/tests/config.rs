@@ -319,7 +319,7 @@ fn putting_every_copy_of_a_write_in_one_zone_or_on_one_host_counts_as_weakening(
     // Each step is a new risk, though the cluster runs the earlier ones.
     for domain in [Domain::Zone, Domain::Host] {
         for (nodes, copies) in
-            [(acceptors, Copies::WriteQuorum), (replicas, Copies::Shard(ShardId(0)))]
+            [(acceptors, Copies::WriteQuorum(0)), (replicas, Copies::Shard(ShardId(0)))]
         {
             let before = membership.clone();
             join(&mut membership, nodes, domain);
@@ -370,7 +370,9 @@ fn only_a_risk_that_is_new_counts_as_weakening() {
 
     let one_leader = Layout { leaders: Some(1), ..usual() };
     assert!(matches!(between(&usual(), &one_leader), Some(Weakening::ServiceAtRisk { .. })));
-    assert_eq!(between(&one_leader, &Layout { proxies: Some(1), ..one_leader.clone() }), None);
+    assert_eq!(between(&one_leader, &Layout { proxies: Some(3), ..one_leader.clone() }), None);
+    let one_proxy_too = Layout { proxies: Some(1), ..one_leader.clone() };
+    assert!(matches!(between(&one_leader, &one_proxy_too), Some(Weakening::ServiceAtRisk { .. })));
     assert!(matches!(between(&one_leader, &grid("1x1")), Some(Weakening::DataAtRisk { .. })));
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
-use gridlog_protocol::{LogFormat, Membership, NodeId, Readdressing};
+use gridlog_protocol::{LogFormat, Membership, NodeId, Readdressing, Role};
 use gridlog_storage::DataDir;
 use gridlog_transport::handshake::WireError;
 use gridlog_transport::tls::Tls;
@@ -37,6 +37,16 @@ pub fn join(
     // Only now, so that a file which the peers refuse leaves no trace in an empty folder.
     dir.pin_genesis(config.genesis())?;
     let me = membership.id_of(name).ok_or_else(|| NodeError::Removed(name.into()))?;
+    // A blank node restarts to take up its shard. If its disk was too full to cache that change, it
+    // would come back blank and restart again, without end.
+    if membership.nodes[&me].is_blank()
+        && let Ok(found) = runtime.block_on(ask_around(config, name, tls))
+        && found.has_role(me, Role::Replica)
+        && membership.log.is_none_or(|log| found.log == Some(log))
+    {
+        dir.cache_membership(&found).map_err(NodeError::Cache)?;
+        return Ok((me, found));
+    }
     Ok((me, membership))
 }
 

@@ -103,11 +103,12 @@ impl Operator {
             let survey = self.survey().await?.0;
             let membership = &survey.membership;
             let (mut lacking, mut are_all_ready) = (None, true);
+            let rules = membership.copy_rules();
             for shard in membership.placement.followers() {
                 let up = replicas(&survey, shard).count();
                 let ready = replicas(&survey, shard).filter(|it| it.durable >= membership.since);
                 let (ready, needed) = (ready.count(), membership.copies_to_trim(shard));
-                let is_enough = membership.is_held_by_enough(shard, |node| {
+                let is_enough = rules[&shard].saved_by_enough(|node| {
                     let status = survey.nodes.get(&node).and_then(|it| it.status.as_ref().ok());
                     let replica = status.and_then(|it| it.replica.as_ref());
                     replica.is_some_and(|it| it.durable >= membership.since)
@@ -122,7 +123,7 @@ impl Operator {
                 }
                 Some((shard, ready, needed)) if ready >= needed && Instant::now() >= deadline => {
                     bail!(
-                        "shard {shard} has saved what is moving in only one zone; the log is not \
+                        "shard {shard} has saved what is moving in only one zone or host; the log is not \
                          trimmed until a second has, so see `gridlog status`, and {RESUME}"
                     )
                 }

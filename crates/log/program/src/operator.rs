@@ -13,12 +13,14 @@ use anyhow::{Context, anyhow, bail, ensure};
 use gridlog_cluster::Config;
 use gridlog_cluster::change::{Change, Step};
 use gridlog_cluster::edit::{self, Purpose, Stale};
-use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local};
+use gridlog_cluster::hosts::split_address;
+use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local, zone_of_host};
 use gridlog_log_client::Cluster;
 use gridlog_log_client::admin::health::Untested;
 use gridlog_log_client::admin::{self, Survey, health};
+use gridlog_protocol::membership::zone_key;
 use gridlog_protocol::readdressing::Addresses;
-use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
+use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId, Slot};
 use tokio::time::{Instant, sleep};
 
 use crate::common::{ConfigPath, eprintln, seconds};
@@ -207,7 +209,7 @@ impl Operator {
         let initial = self.initial.get().map_or(present, |initial| initial);
         match Weakening::between(initial, next).and(Weakening::between(present, next)) {
             Some(weakening) if !self.may_weaken => {
-                bail!("{weakening}; to accept that, add --force")
+                bail!("{weakening}{}; to accept that, add --force", missing_zone(next))
             }
             _ => Ok(()),
         }
@@ -247,7 +249,8 @@ impl Operator {
         Member { name, address: none(), http: none(), zone: none(), roles, shard }
     }
 
-    /// Gives `member` free ports, which makes sense only for a cluster on this machine.
+    /// Gives `member` free ports, which makes sense only for a cluster on this machine. If that has
+    /// zones on several loopback addresses, the member also gets one of those.
     pub fn house_locally(&mut self, member: &mut Member, of: &Membership) -> anyhow::Result<()> {
         ensure!(
             of.nodes.values().all(is_local),
@@ -258,6 +261,13 @@ impl Operator {
             Some(base) => self.ports.take_pair_from(base, of)?,
             None => (self.ports.take()?, self.ports.take()?),
         };
+        if let Some(neighbour) = edit::least_crowded(of, member) {
+            for address in [&mut member.address, &mut member.http] {
+                let (_, port) = split_address(address).expect("it was just given a port");
+                *address = format!("{}:{port}", neighbour.host());
+            }
+            member.zone.clone_from(&neighbour.zone);
+        }
         Ok(())
     }
 
@@ -267,6 +277,9 @@ impl Operator {
             let is_revoked = self.cluster.revoked().is_some_and(|revoked| revoked.contains(name));
             ensure!(!is_revoked, "the name {name} has been revoked; choose another --name");
         }
+        let present = self.membership().await?;
+        let members = members.iter().map(|it| in_zone_of_host(it.clone(), &present));
+        let members = &members.collect::<anyhow::Result<Vec<_>>>()?;
         let membership = self.change(|next| Ok(edit::add_members(next, members, purpose)?)).await?;
         let id = |it: &Member| membership.id_of(&it.name).ok_or(Stale::NodeRemoved);
         let ids = members.iter().map(id).collect::<Result<_, _>>()?;
@@ -307,6 +320,16 @@ impl Operator {
 
     /// Waits until a node answers, and if it is a replica, until it serves.
     pub async fn wait_for(&self, node: NodeId) -> anyhow::Result<()> {
+        self.wait_until_saved(node, Slot::default()).await
+    }
+
+    /// Waits until a node can stand in for another. A replica must also have its shard on disk.
+    pub async fn wait_for_successor(&self, node: NodeId) -> anyhow::Result<()> {
+        let since = self.membership().await?.since;
+        self.wait_until_saved(node, since.max(Slot(1))).await
+    }
+
+    async fn wait_until_saved(&self, node: NodeId, slot: Slot) -> anyhow::Result<()> {
         let (deadline, mut last_said) = (self.deadline(), String::new());
         loop {
             // Without an answer, the last membership known will do for this round.
@@ -316,10 +339,12 @@ impl Operator {
             // A blank node may not have heard yet that it is a replica.
             let is_replica = membership.has_role(node, Role::Replica);
             let stage = match admin::node_status(&self.cluster, &membership, node).await {
-                Ok(status) if status.replica.as_ref().map_or(!is_replica, |it| it.serving) => {
-                    return Ok(());
-                }
-                Ok(_) => "catch up",
+                Ok(status) => match status.replica {
+                    Some(replica) if replica.serving && replica.durable < slot => "save its shard",
+                    Some(replica) if replica.serving => return Ok(()),
+                    None if !is_replica => return Ok(()),
+                    _ => "catch up",
+                },
                 Err(_) => "start",
             };
             ensure!(Instant::now() < deadline, "{name} is a member, but did not {stage} in time");
@@ -329,6 +354,32 @@ impl Operator {
             }
             sleep(POLL).await;
         }
+    }
+}
+
+/// A new member takes the zone of its host, and may name no other.
+fn in_zone_of_host(mut member: Member, of: &Membership) -> anyhow::Result<Member> {
+    match zone_of_host(of, member.host()) {
+        Some(zone) if member.zone.is_empty() => member.zone = zone.into(),
+        Some(zone) => ensure!(
+            zone_key(zone) == zone_key(&member.zone),
+            "{} is in zone {zone}, and not in {}; leave out the zone, or first correct that of its \
+             nodes with `gridlog member move`",
+            member.host(),
+            member.zone
+        ),
+        None => {}
+    }
+    Ok(member)
+}
+
+/// Explains a refusal that may be due to a host without a zone.
+fn missing_zone(next: &Membership) -> String {
+    let sets = next.fault_sets();
+    let mut unzoned = sets.unzoned().iter().map(|id| &next.nodes[id]);
+    match unzoned.find(|it| it.is_trusted()).filter(|_| sets.unzoned().len() < next.nodes.len()) {
+        Some(member) => format!(" ({} has no zone, so it counts in every zone)", member.name),
+        None => String::new(),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod copies;
 pub(crate) mod encoding;
+mod fault_sets;
 mod healing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::copies::CopyRule;
+pub use self::fault_sets::{Domain, FaultSet, FaultSets, host_key, zone_key};
 pub use self::healing::{Healing, HealingDelays, Repair};
 use crate::{
     ClusterSettings, Epoch, Fingerprint, Grid, LogFormat, LogId, NodeId, Placement, Setting,
@@ -101,7 +104,7 @@ pub struct Membership {
     /// The members to which this change gives other addresses. It only repeats those of the rest, which
     /// may have been [corrected](crate::Readdressing) since it was proposed. Filled in by the leader.
     pub moved: BTreeSet<NodeId>,
-    /// How many replicas of each shard trimming waits for, if that is fewer than the write quorum.
+    /// How many replicas of each shard trimming waits for. By default, the write quorum.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[serde(
         serialize_with = "encoding::to_text_only",

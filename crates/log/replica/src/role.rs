@@ -188,6 +188,10 @@ impl ReplicaRole for Replica {
         self.log.own()
     }
 
+    fn lacks_disk(&self) -> bool {
+        self.full_disk_transfers > 0
+    }
+
     fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut JobContext) {
         if !self.is_loading() {
             self.log.adopt(cx.log);

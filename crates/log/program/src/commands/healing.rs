@@ -64,7 +64,11 @@ impl Order {
 }
 
 pub fn summary(membership: &Membership) -> String {
-    let Some(delays) = membership.healing.delays else { return "Healing is off.".into() };
+    let Some(delays) = membership.healing.delays else {
+        let warning =
+            " The grid has shrunk to two rows, and stays so until `gridlog grid reshape`.";
+        return format!("Healing is off.{}", if membership.is_shrunk() { warning } else { "" });
+    };
     let [absence, rebuild] =
         [delays.absence_ms, delays.rebuild_ms.max(delays.absence_ms)].map(|ms| ms as f64 / 1e3);
     let acceptors = edit::spares(membership).count();

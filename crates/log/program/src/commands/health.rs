@@ -8,6 +8,7 @@ use gridlog_log_client::admin;
 use gridlog_log_client::admin::health::{
     Health, Severity, StopVerdict, Trouble, some_of, untested_without,
 };
+use gridlog_protocol::membership::{Domain, zone_key};
 use gridlog_protocol::{Membership, NodeId};
 use tokio::time::sleep;
 
@@ -89,14 +90,16 @@ async fn judge_stop(names: &[String], config: &ConfigPath) -> anyhow::Result<Sto
     }
 }
 
-/// A name stands for every node that has it as its own name, as its host or as its zone.
+/// A name stands for the node that has it, and for all that may fail with such a host or zone.
 fn nodes_named(names: &[String], membership: &Membership) -> anyhow::Result<BTreeSet<NodeId>> {
-    let mut all = BTreeSet::new();
+    let (sets, mut all) = (membership.fault_sets(), BTreeSet::new());
     for name in names {
-        let members = membership.nodes.iter();
-        let named =
-            members.filter(|(_, it)| [&it.name, it.host(), &it.zone].contains(&name.as_str()));
-        let named = Vec::from_iter(named.map(|(&id, _)| id));
+        let places = sets.iter().filter(|set| match set.domain {
+            Domain::Zone => zone_key(&set.name) == zone_key(name),
+            _ => membership.machine_key(&set.name) == membership.machine_key(name),
+        });
+        let nodes = places.flat_map(|set| set.nodes.iter().copied());
+        let named = Vec::from_iter(nodes.chain(membership.id_of(name)));
         ensure!(
             !name.is_empty() && !named.is_empty(),
             "there is no node named {name}, nor such a host or zone; `gridlog status --json` lists them"

@@ -213,6 +213,7 @@ fn explain(
         grid.write_quorum,
         grid.read_quorum()
     )?;
+    say!("{}", gridlog_cluster::bad_disks(first))?;
     say!("{}", super::healing::summary(first))?;
     say!("{}", Tolerance::of(first))?;
     if let Some(place) = backup {

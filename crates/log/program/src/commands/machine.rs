@@ -1,9 +1,11 @@
 //! The orders of `gridlog member` that concern a whole machine.
 
+use std::cmp::Reverse;
+
 use anyhow::{Context, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::hosts::{self, host_key, split_address};
-use gridlog_cluster::{Config, certificates, is_local};
+use gridlog_cluster::{Config, certificates, is_local, zone_of_host};
 use gridlog_protocol::membership::Repair;
 use gridlog_protocol::{Member, Membership, NodeId, Role};
 
@@ -15,7 +17,7 @@ pub struct AddSpare {
     /// The machine, as a hosts file would name it
     #[arg(long, value_parser = host)]
     host: String,
-    /// Its zone
+    /// Its zone [default: that of the nodes that it has already]
     #[arg(long, value_parser = |zone: &str| hosts::check_zone(zone).map(|()| zone.to_owned()))]
     zone: Option<String>,
 }
@@ -31,11 +33,12 @@ pub async fn add_spare(
 ) -> anyhow::Result<()> {
     let membership = operator.membership().await?;
     let has_zones = membership.nodes.values().any(|member| !member.zone.is_empty());
-    ensure!(order.zone.is_some() || !has_zones, "say which zone the machine is in, with --zone");
+    let zone = order.zone.or(zone_of_host(&membership, &order.host).map(String::from));
+    ensure!(zone.is_some() || !has_zones, "say which zone the machine is in, with --zone");
     let drafts =
         [("acceptor-spare", Some(Role::Acceptor)), ("spare", None)].map(|(stem, role)| Member {
             name: format!("{stem}-{}", membership.next_id),
-            zone: order.zone.clone().unwrap_or_default(),
+            zone: zone.clone().unwrap_or_default(),
             ..Operator::draft(&membership, role.into_iter().collect(), None)
         });
     add_on(operator, &order.host, drafts.into(), config).await
@@ -55,10 +58,20 @@ pub async fn replace(
     );
     let membership = operator.membership().await?;
     let nodes = nodes_on(&membership, old)?;
-    let lacking = nodes.iter().filter(|&&node| twin_of(&membership, node).is_none());
-    let twin =
-        |&node| Member { name: twin_name(&membership, node), ..membership.nodes[&node].clone() };
-    add_on(operator, &new, lacking.map(twin).collect(), config).await?;
+    // A refusal at the last step would leave the twins behind.
+    let (mut twins, mut outcome) = (Vec::new(), Membership::clone(&membership));
+    for &node in nodes.iter().filter(|&&node| twin_of(&membership, node).is_none()) {
+        let was = membership.nodes[&node].clone();
+        let zone = zone_of_host(&membership, &new).unwrap_or(&was.zone).to_owned();
+        let (name, address) = (twin_name(&membership, node), format!("{new}:0"));
+        let twin = Member { name, address, zone, ..was };
+        let id = edit::add(&mut outcome, twin.clone());
+        edit::pass_seat(&mut outcome, node, id)?;
+        edit::retire(&mut outcome, node, id)?;
+        twins.push(twin);
+    }
+    operator.check_redundancy(&membership, &outcome)?;
+    add_on(operator, &new, twins, config).await?;
     let with_twins = operator.membership().await?;
     for node in nodes {
         operator
@@ -90,7 +103,7 @@ pub async fn drain(operator: &Operator, host: &str) -> anyhow::Result<()> {
             operator.change(|next| apply(&repair, next)).await?;
         }
         if let Some(successor) = successor {
-            operator.wait_for(successor).await?;
+            operator.wait_for_successor(successor).await?;
         }
         operator.change(|next| apply(&Repair::Remove(node), next)).await?;
         operator.explain_removal(present.name_of(node));
@@ -103,9 +116,13 @@ fn plan_handover(
     old: NodeId,
     is_usable: impl Fn(NodeId) -> bool,
 ) -> anyhow::Result<Vec<Repair>> {
+    let sets = now.fault_sets();
     let choose = |spares: Vec<NodeId>, group: &[NodeId]| {
-        let fit = spares.into_iter().filter(|&it| is_usable(it) && now.may_replace(it, old, group));
-        fit.min_by_key(|&it| (Some(it) != twin_of(now, old), !now.fails_with(it, &[old]))).with_context(|| {
+        // The operator has chosen the twin's place, and the guard judges that.
+        let is_twin = |it| Some(it) == twin_of(now, old);
+        let suits = |it| is_twin(it) || sets.may_replace(it, old, group);
+        let fit = spares.into_iter().filter(|&it| is_usable(it) && suits(it));
+        fit.min_by_key(|&it| Reverse((is_twin(it), sets.crowding(it, &[old])))).with_context(|| {
             format!(
                 "no running spare can take the place of {}; add one in its zone with `gridlog member \
                  add-spare`, or use `gridlog member replace --host`",
@@ -129,12 +146,11 @@ fn plan_handover(
 /// The healer may have used the spare since the repair was planned.
 fn apply(repair: &Repair, next: &mut Membership) -> anyhow::Result<()> {
     if let Repair::Rebuild { old, spare } = repair {
-        let (old, spare) =
-            next.nodes.get(old).zip(next.nodes.get(spare)).context(Stale::NodeRemoved)?;
+        ensure!([old, spare].iter().all(|it| next.nodes.contains_key(it)), Stale::NodeRemoved);
         ensure!(
-            spare.is_blank() || spare.shard == old.shard,
+            next.nodes[spare].is_blank() || next.healing.successors.get(old) == Some(spare),
             "{} has been used meanwhile; retry",
-            spare.name
+            next.name_of(*spare)
         );
     }
     repair.apply(next);
@@ -175,7 +191,11 @@ async fn add_on(
     let mut sketch = Membership::clone(&*operator.membership().await?);
     for member in &mut members {
         let ports = match sketch.nodes.values().all(is_local) {
-            true => operator.house_locally(member, &sketch).map(|()| ports_of(member).collect())?,
+            true => {
+                let mut housed = member.clone();
+                operator.house_locally(&mut housed, &sketch)?;
+                ports_of(&housed).collect()
+            }
             false => unused_ports(&sketch, host),
         };
         let [own, http] = ports[..] else { anyhow::bail!("{host} has no free ports") };

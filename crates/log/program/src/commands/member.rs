@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
-use gridlog_cluster::hosts;
+use gridlog_cluster::{hosts, zone_of_host};
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
 use super::machine;
@@ -84,7 +84,7 @@ struct Add {
 struct Replace {
     #[arg(value_name = "OLD", required_unless_present = "host")]
     old: Option<String>,
-    /// Replace every node of this machine by one on the machine that --with names, in the same zone
+    /// Replace every node of this machine by one on the machine that --with names. A new machine is put in the same zone
     #[arg(long, value_name = "OLD", conflicts_with = "old", requires = "with")]
     host: Option<String>,
     /// Use this member instead of adding one: a spare, or the new node of a replace that was cut short
@@ -111,7 +111,7 @@ struct Place {
     /// Where it serves metrics [default: the port after its own]
     #[arg(long, value_name = "HOST:PORT", value_parser = address, requires = "address")]
     http: Option<String>,
-    /// The nodes of a zone may fail together
+    /// The nodes of a zone may fail together [default: the zone of its host]
     #[arg(long, value_parser = |zone: &str| hosts::check_zone(zone).map(|()| zone.to_owned()))]
     zone: Option<String>,
 }
@@ -264,7 +264,7 @@ fn check_heir(membership: &Membership, old: NodeId, heir: NodeId) -> anyhow::Res
 }
 
 async fn hand_over(operator: &Operator, old: NodeId, heir: NodeId) -> anyhow::Result<()> {
-    operator.wait_for(heir).await?;
+    operator.wait_for_successor(heir).await?;
     operator.change(|next| Ok(edit::pass_seat(next, old, heir)?)).await?;
     operator.change(|next| Ok(edit::retire(next, old, heir)?)).await.map(drop)
 }
@@ -272,8 +272,12 @@ async fn hand_over(operator: &Operator, old: NodeId, heir: NodeId) -> anyhow::Re
 async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Result<()> {
     ensure!(place.address.is_some() || place.zone.is_some(), "give a new --address or --zone");
     let node = id_of(&*operator.membership().await?, name)?;
-    let relocate =
-        |next: &mut Membership| place.apply(next.nodes.get_mut(&node).context(Stale::NodeRemoved)?);
+    let relocate = |next: &mut Membership| {
+        let mut member = next.nodes.get(&node).context(Stale::NodeRemoved)?.clone();
+        place.apply(&mut member, next)?;
+        next.nodes.insert(node, member);
+        Ok(())
+    };
     let membership = operator.change(relocate).await?;
     let member = membership.nodes.get(&node).context(Stale::NodeRemoved)?;
     eprintln!("{name} is now at {}", member.address);
@@ -294,19 +298,22 @@ impl Newcomer {
         operator: &mut Operator,
     ) -> anyhow::Result<Member> {
         member.name = self.name.unwrap_or(member.name);
+        self.place.apply(&mut member, of)?;
         if self.place.address.is_none() {
             operator.house_locally(&mut member, of)?;
         }
-        self.place.apply(&mut member)?;
         Ok(member)
     }
 }
 
 impl Place {
-    fn apply(&self, member: &mut Member) -> anyhow::Result<()> {
+    fn apply(&self, member: &mut Member, of: &Membership) -> anyhow::Result<()> {
         if let Some(address) = &self.address {
             let http = self.http.clone().or_else(|| hosts::next_port(address));
             (member.address, member.http) = (address.clone(), http.context("give --http too")?);
+            if let Some(zone) = zone_of_host(of, member.host()) {
+                member.zone = zone.into();
+            }
         }
         if let Some(zone) = &self.zone {
             member.zone.clone_from(zone);

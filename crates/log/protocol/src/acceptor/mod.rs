@@ -353,7 +353,7 @@ impl Acceptor {
         through: Slot,
         cx: &mut Context,
     ) {
-        if self.must_rejoin(cx) {
+        if self.must_rejoin(cx) || self.is_unfit_spare(ticket, cx) {
             return;
         }
         if self.inherited.0 != ticket {
@@ -364,6 +364,19 @@ impl Acceptor {
             let goal = Goal::Inherit { leader, columns, through, copier: self.copier(cx) };
             self.begin_catch_up(goal, self.inherited.1.next(), cx);
         }
+    }
+
+    /// A spare does not begin to copy onto a full disk, and falls silent if a sync of the copy hangs for
+    /// as long as an absence. The leader then gives up, and can try another spare.
+    fn is_unfit_spare(&self, ticket: Ticket, cx: &Context) -> bool {
+        let is_hung = cx.membership.healing.delays.is_some_and(|delays| {
+            self.ledger.sync_delay(cx).as_millis() > delays.absence_ms.into()
+        });
+        let is_unfit = match self.inherited.0 == ticket {
+            true => is_hung && self.catch_up.is_some(),
+            false => self.space.is_full,
+        };
+        is_unfit && cx.membership.grid.column_of(cx.me).is_none()
     }
 
     /// The run in whose name this one copies. Only that name can make a lost disk whole, and an entry

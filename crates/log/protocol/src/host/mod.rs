@@ -271,11 +271,12 @@ impl<R: ReplicaRole> Host<R> {
         let mut status = Status::default();
         self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));
         let replica = status.replica.unwrap_or_default();
+        let has_room = replica.serving || !self.replica.iter().any(|it| it.role.lacks_disk());
         let presence = Presence {
             is_voter: self.voter_in().is_some(),
             is_serving: replica.serving,
             has_diverged: replica.diverged,
-            state_limit_bytes: self.cx.settings.state_limit_bytes,
+            state_limit_bytes: if has_room { self.cx.settings.state_limit_bytes } else { 0 },
             hears: self
                 .leader
                 .iter()

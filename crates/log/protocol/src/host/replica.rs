@@ -24,6 +24,9 @@ pub trait ReplicaRole {
     /// The log that its state comes from, once it has one. That never changes.
     fn log(&self) -> Option<LogId>;
 
+    /// Whether it has found no room on its disk for a peer's checkpoint, and has not caught up since.
+    fn lacks_disk(&self) -> bool;
+
     fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut ReplicaContext<Self::Job>);
 
     /// Takes an acceptor's answer to the replica's [`Learner`](crate::Learner).

@@ -23,7 +23,7 @@ use super::term::Term;
 use super::trim::Checkpoints;
 use super::vet::Copies;
 use crate::grid::Standing;
-use crate::membership::Repair;
+use crate::membership::{CopyRule, Repair};
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
 use crate::{
@@ -45,6 +45,8 @@ pub(super) struct Change {
     ticket: Ticket,
     heirs: BTreeMap<NodeId, Heir>,
     copies: Copies,
+    /// Those of the next membership.
+    rules: BTreeMap<ShardId, CopyRule>,
     /// How far the heirs have been asked to copy.
     target: Slot,
     phase: Phase,
@@ -113,6 +115,7 @@ impl Change {
         let heirs = heirs.collect();
         let (ticket, target, now) = (cx.ticket(), Slot::default(), cx.now);
         Change {
+            rules: next.copy_rules(),
             next,
             probe: Probe::new(cx),
             asker,
@@ -297,7 +300,7 @@ impl Change {
         let holds = |node| checkpoints.durable_under(node, &self.next, cx) >= Some(slot);
         let is_short = |&(shard, needed): &_| match needed {
             1 => !self.next.replicas_of(shard).any(holds),
-            _ => !self.next.is_held_by_enough(shard, holds),
+            _ => !self.rules[&shard].saved_by_enough(holds),
         };
         self.copies.iter().copied().find(is_short).map(|(shard, _)| shard)
     }
@@ -349,7 +352,9 @@ impl Change {
             self.heirs.iter().find(|(_, h)| h.silence > timeouts::vote_transfer_silence(cx));
         if let Some((&node, _)) = silent {
             let name = self.next.name_of(node);
-            return Some(format!("{name} must be running and caught up to take its new seat"));
+            return Some(format!(
+                "{name} must be running and caught up to take its new seat, on a working disk with room"
+            ));
         }
         (cx.now.since(self.advanced) > timeouts::vote_transfer_limit(cx))
             .then(|| "the votes could not be copied: check that every column has a quorum".into())

@@ -34,9 +34,10 @@ use self::trim::Checkpoints;
 use self::watch::{Delays, Watch};
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::disk_history::DiskHistory;
+use crate::grid::Standing;
 use crate::peers::{DOWN, Pool};
 use crate::wire::frontend::Response;
-use crate::wire::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
+use crate::wire::message::{Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::{LeaderStatus, Status};
 use crate::{Ballot, ConnId, Context, Membership, NodeId, Note, Role, Slot, Tag, Time, timeouts};
 
@@ -109,7 +110,7 @@ impl Leader {
             acceptors: all_acceptors(cx),
             active_proxies: ActiveProxies::default(),
             watch: Watch::new(cx),
-            checkpoints: Checkpoints::default(),
+            checkpoints: Checkpoints::new(&cx.membership),
             next_trim: cx.now,
             next_heartbeat: cx.now,
             change: None,
@@ -127,7 +128,13 @@ impl Leader {
             }
             ToLeader::Need { slot } => self.on_need(from, slot, cx),
             ToLeader::Checkpointed { durable, dispute } => {
-                self.checkpoints.on_report(from, durable, dispute, self.progress.trimmed, cx);
+                self.checkpoints.on_report(from, durable, dispute, self.progress, cx);
+            }
+            // A spare hears of no trimming, so the votes from its time in a seat would stay for good.
+            ToLeader::DiskFull if cx.membership.grid.column_of(from).is_none() => {
+                if self.term.is_some() {
+                    cx.send(from, Message::Acceptor(ToAcceptor::Progress(self.progress)));
+                }
             }
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
             ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit, disks } => {
@@ -152,6 +159,9 @@ impl Leader {
             }
             ToLeader::Report { ticket, report, history, roster } => {
                 self.disk_history.merge(&history);
+                if report.standing == Standing::Voter {
+                    self.on_voter_heard(from);
+                }
                 self.on_report(from, ticket, *report, &roster, cx);
             }
             ToLeader::Promise { ballot, incarnation } => {
@@ -171,6 +181,7 @@ impl Leader {
             }
             ToLeader::Present(word) => self.healer.roll.on_answer(from, word),
             ToLeader::Enrolled { ballot } => {
+                self.on_voter_heard(from);
                 self.term.iter_mut().for_each(|term| term.on_enrolled(from, ballot, cx));
             }
         }
@@ -250,7 +261,7 @@ impl Leader {
         };
         let holds_shard = |node| self.checkpoints.keeps_up(node, next, cx);
         let wins_dispute = |node| self.checkpoints.wins_dispute(node, next, cx);
-        let is_settled = |node| self.checkpoints.durable(node, cx) >= Some(cx.membership.since);
+        let is_settled = |node| self.checkpoints.is_settled(node, cx);
         let health = vet::Health {
             is_up: &is_up,
             holds_shard: &holds_shard,
@@ -271,6 +282,7 @@ impl Leader {
             change.on_membership(cx);
         }
         self.healer.on_membership(&cx.membership);
+        self.checkpoints.on_membership(&cx.membership);
         let was_in_office = self.is_in_office();
         (self.term, self.election, self.proxies) = (None, None, all_proxies(cx));
         self.chosen.clear();

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::membership::CopyRule;
 use crate::timeouts::{DISK_FULL_REPORT, DURABILITY_REPORT};
-use crate::wire::message::Dispute;
+use crate::wire::message::{Dispute, Progress};
 use crate::{Context, Membership, NodeId, Role, Slot, Time};
 
-#[derive(Default)]
 pub(super) struct Checkpoints {
+    /// The rule of each shard that holds or follows any partition.
+    rules: Vec<CopyRule>,
     reports: BTreeMap<NodeId, Report>,
     /// What was safe to trim at recent times, oldest first.
     history: VecDeque<(Time, Slot)>,
@@ -22,21 +24,37 @@ struct Report {
     /// How far the log had been trimmed when this report came, and when the one before it did.
     trimmed: Slot,
     trimmed_before: Slot,
+    /// How far the log had been committed when this report came.
+    committed: Slot,
+    /// The replica has saved nothing since its report before, though it lacked slots even then.
+    is_stuck: bool,
 }
 
 impl Checkpoints {
+    pub fn new(membership: &Membership) -> Checkpoints {
+        let (reports, history, disk_full_at) = Default::default();
+        Checkpoints { rules: rules_in_use(membership), reports, history, disk_full_at }
+    }
+
+    pub fn on_membership(&mut self, membership: &Membership) {
+        self.rules = rules_in_use(membership);
+    }
+
     /// The latest word counts, not the highest: a disk may have been lost since.
     pub fn on_report(
         &mut self,
         replica: NodeId,
         durable: Slot,
         dispute: Option<Dispute>,
-        trimmed: Slot,
+        Progress { trimmed, committed, .. }: Progress,
         cx: &Context,
     ) {
-        let trimmed_before = self.reports.get(&replica).map_or(trimmed, |last| last.trimmed);
-        self.reports
-            .insert(replica, Report { durable, dispute, at: cx.now, trimmed, trimmed_before });
+        let last = self.reports.get(&replica);
+        let trimmed_before = last.map_or(trimmed, |last| last.trimmed);
+        let is_stuck = last.is_some_and(|last| durable <= last.durable && durable < last.committed);
+        let report =
+            Report { durable, dispute, at: cx.now, trimmed, trimmed_before, committed, is_stuck };
+        self.reports.insert(replica, report);
     }
 
     pub fn on_disk_full(&mut self, cx: &Context) {
@@ -48,7 +66,12 @@ impl Checkpoints {
         self.recent(replica, cx).map(|report| report.durable)
     }
 
-    /// The same once `next` is the membership, which may decide a dispute for the replica.
+    /// Whether the replica's disk has all that it holds or follows, as of this epoch or later.
+    pub fn is_settled(&self, replica: NodeId, cx: &Context) -> bool {
+        self.durable(replica, cx) >= Some(cx.membership.since)
+    }
+
+    /// What it has once `next` is the membership, which may decide a dispute for the replica.
     pub fn durable_under(&self, replica: NodeId, next: &Membership, cx: &Context) -> Option<Slot> {
         let report = self.recent(replica, cx)?;
         let won = report.dispute.filter(|dispute| !next.nodes.contains_key(&dispute.opponent));
@@ -84,14 +107,16 @@ impl Checkpoints {
         durable.is_some_and(|slot| slot >= self.reports[&replica].trimmed_before)
     }
 
-    /// How many shards have as many replicas reporting to this node as a trim needs.
+    /// Whether the replica keeps up and goes on saving, so that it helps the log to be trimmed.
+    pub fn is_saving(&self, replica: NodeId, cx: &Context) -> bool {
+        let advances = |report: &Report| report.durable > Slot::default() && !report.is_stuck;
+        self.keeps_up(replica, &cx.membership, cx) && advances(&self.reports[&replica])
+    }
+
+    /// How many shards have the replicas that a trim needs reporting to this node.
     pub fn reporting_shards(&self, cx: &Context) -> usize {
-        let membership = &cx.membership;
-        let reports = |replicas: &Vec<NodeId>| {
-            let heard = replicas.iter().filter(|&&node| self.recent(node, cx).is_some()).count();
-            heard >= membership.copies_among(replicas)
-        };
-        shards_in_use(membership).filter(reports).count()
+        let reports = |node| self.recent(node, cx).is_some();
+        self.rules.iter().filter(|rule| rule.saved_by_enough(reports)).count()
     }
 
     /// How far the log may be trimmed now.
@@ -101,7 +126,7 @@ impl Checkpoints {
     pub fn trim_point(&mut self, trimmed: Slot, cx: &Context) -> Slot {
         let membership = &cx.membership;
         let durable = |node| self.durable(node, cx).unwrap_or_default();
-        let saved = shards_in_use(membership).map(|all| membership.saved_by_enough(&all, durable));
+        let saved = self.rules.iter().map(|rule| rule.saved_by_enough(durable));
         let safe = saved.min().unwrap_or_default();
         self.history.push_back((cx.now, safe));
         let mut overdue = Slot::default();
@@ -125,9 +150,7 @@ impl Checkpoints {
     }
 }
 
-/// The replicas of each shard that holds or follows any partition.
-fn shards_in_use(membership: &Membership) -> impl Iterator<Item = Vec<NodeId>> {
-    let mut replicas = membership.replicas_by_shard();
-    let shards = membership.placement.shards().into_iter();
-    shards.map(move |shard| replicas.remove(&shard).unwrap_or_default())
+fn rules_in_use(membership: &Membership) -> Vec<CopyRule> {
+    let mut rules = membership.copy_rules();
+    membership.placement.shards().iter().filter_map(|shard| rules.remove(shard)).collect()
 }

@@ -105,6 +105,7 @@ fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(),
     if *after != before.finished() {
         return Err("partitions cannot change shard without their data".into());
     }
+    let rules = now.copy_rules();
     for shard in before.followers() {
         let needed = now.copies_to_trim(shard);
         let settled = now.replicas_of(shard).filter(|&node| (health.is_settled)(node)).count();
@@ -113,8 +114,8 @@ fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(),
                 "{settled} replicas of shard {shard} have saved what is moving, and {needed} must"
             ));
         }
-        if !now.is_held_by_enough(shard, health.is_settled) {
-            return Err(format!("shard {shard} has saved what is moving in only one zone"));
+        if let Some(place) = rules[&shard].lacks_copy_outside(health.is_settled) {
+            return Err(format!("shard {shard} has saved what is moving only in {place}"));
         }
     }
     Ok(())
@@ -123,6 +124,7 @@ fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(),
 fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<Copies, String> {
     let mut copies = Copies::new();
     let is_raised = next.most_copies_to_trim() > now.most_copies_to_trim();
+    let rules = next.copy_rules();
     for shard in next.placement.shards() {
         let loses_one = now.replicas_of(shard).any(|node| !next.nodes.contains_key(&node));
         // While a dispute lasts no other replica can be brought up, and ending it loses no copy.
@@ -146,11 +148,13 @@ fn copies(now: &Membership, next: &Membership, health: &Health) -> Result<Copies
                 "shard {shard} has {left} caught-up replicas and needs {needed}; start them first"
             ));
         }
-        let is_in_one_zone = needed > 1 && !next.is_held_by_enough(shard, health.holds_shard);
-        if (loses_one || needs_more) && is_in_one_zone {
+        if let Some(place) = rules[&shard].lacks_copy_outside(health.holds_shard)
+            && (loses_one || needs_more)
+            && needed > 1
+        {
             return Err(format!(
-                "shard {shard} would have caught-up replicas in only one zone; \
-                 let one in another zone catch up first"
+                "shard {shard} would have caught-up replicas in only one zone or host; \
+                 let one outside {place} catch up first"
             ));
         }
         copies.extend((loses_one || needs_more).then_some((shard, needed)));

@@ -64,11 +64,6 @@ impl Member {
     pub fn is_blank(&self) -> bool {
         self.roles.is_empty()
     }
-
-    /// What it may fail together with: its zone, or its host if it has none.
-    pub fn failure_domain(&self) -> &str {
-        if self.zone.is_empty() { self.host() } else { &self.zone }
-    }
 }
 
 impl Membership {
@@ -84,16 +79,20 @@ impl Membership {
         pairs.filter(|(old, new)| self.nodes.contains_key(old) && self.nodes.contains_key(new))
     }
 
-    /// Whether `spare` may take the place of `old` among `group`, which is a column or a shard's
-    /// replicas. It must not give any zone more of the group than that has now, unless it has none.
-    pub fn may_replace(&self, spare: NodeId, old: NodeId, group: &[NodeId]) -> bool {
-        self.fails_with(spare, &[old]) || !self.fails_with(spare, group)
-    }
-
-    /// Whether `node` is in the failure domain of any of the `others`.
-    pub fn fails_with(&self, node: NodeId, others: &[NodeId]) -> bool {
-        let domain = |node: &NodeId| self.nodes[node].failure_domain();
-        others.iter().any(|other| domain(other) == domain(&node))
+    /// Gives `spare` the seat that `old` has, if it has one.
+    ///
+    /// A shrunk column grows back into the place of the acceptor that left it. If `spare` fills that
+    /// place now, the place that `old` leaves is the one to grow into.
+    pub fn pass_seat(&mut self, old: NodeId, spare: NodeId) {
+        let Some(column) = self.grid.column_of(old) else { return };
+        if self.is_shrunk() {
+            let former = self.healing.unseated[column];
+            if self.fault_sets().with(spare).any(|set| set.has(former) && !set.has(old)) {
+                self.healing.unseated[column] = old;
+            }
+        }
+        let seats = self.grid.columns[column].iter_mut();
+        seats.filter(|seat| **seat == old).for_each(|seat| *seat = spare);
     }
 }
 
@@ -107,9 +106,7 @@ impl Repair {
                 next.nodes.insert(*spare, Member { roles, shard, ..next.nodes[spare].clone() });
                 next.healing.successors.insert(*old, *spare);
             }
-            Repair::PassSeat { old, spare } => {
-                columns.flatten().filter(|seat| *seat == old).for_each(|seat| *seat = *spare);
-            }
+            Repair::PassSeat { old, spare } => next.pass_seat(*old, *spare),
             Repair::Shrink(leaving) => {
                 columns.for_each(|column| column.retain(|seat| !leaving.contains(seat)));
                 next.healing.unseated.clone_from(leaving);

@@ -96,3 +96,33 @@ fn the_healer_does_not_decide_a_dispute() {
         assert!(c.host("l1").cx.membership.nodes.contains_key(&old), "at {offset_ms} ms");
     }
 }
+
+#[test]
+fn more_copies_than_the_write_quorum_are_waited_for() {
+    let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    ["r1", "r2", "r3"].into_iter().for_each(|replica| c.save_at_once(replica));
+    c.run_ms(2000);
+    c.reconfigure(|next| next.copies = Some(3)).unwrap();
+    let durable = c.checkpoint("r3");
+    c.crash("r3");
+    c.commit("x");
+    c.run_ms(25_000);
+    assert!(c.acceptor("a1").trimmed <= durable);
+}
+
+#[test]
+fn the_healer_removes_a_replica_only_once_its_successor_has_saved_the_shard() {
+    let mut c = Cluster::new(Shape { replicas: 4, ..MAJORITY });
+    let (old, new) = (c.id("r1"), c.id("r4"));
+    ["r1", "r2", "r3"].into_iter().for_each(|replica| c.save_at_once(replica));
+    c.reconfigure(|next| {
+        next.healing.delays = Some(HealingDelays::DEFAULT);
+        next.healing.successors.insert(old, new);
+    })
+    .unwrap();
+    c.run_ms(20_000);
+    assert!(c.host("l1").cx.membership.nodes.contains_key(&old));
+    c.save_at_once("r4");
+    c.run_ms(10_000);
+    assert!(!c.host("l1").cx.membership.nodes.contains_key(&old));
+}

@@ -63,6 +63,43 @@ fn two_copies_in_one_of_three_zones_are_not_enough() {
     assert!(c.acceptor("a1").trimmed >= durable);
 }
 
+/// The first two replicas, which are in these `places`, save a slot that the others lack.
+#[track_caller]
+fn assert_two_copies_are_not_enough(places: &[(&str, &str)]) {
+    let mut c = Cluster::new(Shape { replicas: places.len(), ..MAJORITY });
+    let ids = Vec::from_iter((1..=places.len()).map(|number| c.id(&format!("r{number}"))));
+    c.reconfigure(|next| {
+        for (id, (host, zone)) in ids.iter().zip(places) {
+            let member = next.nodes.get_mut(id).unwrap();
+            (member.address, member.zone) = (format!("{host}:{id}"), zone.to_string());
+        }
+    })
+    .unwrap();
+    let durable = c.checkpoint("r1").min(c.checkpoint("r2"));
+    c.run_ms(PAST_THE_SLACK_MS);
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+    c.checkpoint("r3");
+    c.run_ms(PAST_THE_SLACK_MS);
+    assert!(c.acceptor("a1").trimmed >= durable);
+}
+
+#[test]
+fn two_copies_on_one_host_are_not_enough() {
+    assert_two_copies_are_not_enough(&[("f", ""), ("F", ""), ("g", ""), ("h", "")]);
+}
+
+#[test]
+fn a_copy_without_a_zone_is_not_in_a_second_zone() {
+    for host in ["f", "unknown"] {
+        assert_two_copies_are_not_enough(&[("f", "x"), (host, ""), ("g", "y"), ("h", "z")]);
+    }
+}
+
+#[test]
+fn a_replica_and_its_replacement_in_one_of_two_zones_are_not_enough() {
+    assert_two_copies_are_not_enough(&[("f", "x"), ("g", "x"), ("h", "y")]);
+}
+
 #[test]
 fn a_dead_replica_no_longer_delays_trimming_once_it_has_been_passed() {
     let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });

@@ -30,6 +30,26 @@ pub(crate) struct StateHashes {
     next_send: Time,
 }
 
+/// The replicas whose hashes decide which side of a difference is right.
+///
+/// A successor is not one of them while the replica that it replaces is a member. It was copied from
+/// a peer, and would give that peer a second vote.
+struct Jury {
+    me: NodeId,
+    members: Vec<NodeId>,
+    majority: usize,
+}
+
+impl Jury {
+    fn of(shard: ShardId, cx: &Context) -> Jury {
+        let mut members = Vec::from_iter(cx.membership.replicas_of(shard));
+        // One replica never outvotes another.
+        let least = members.len().min(2);
+        members.retain(|&it| cx.membership.replacements().all(|(_, new)| new != it));
+        Jury { me: cx.me, majority: least.max(members.len() / 2 + 1), members }
+    }
+}
+
 impl StateHashes {
     pub fn is_sound(&self) -> bool {
         self.verdict == Verdict::Sound
@@ -100,9 +120,8 @@ impl StateHashes {
             Some(peer) if !cx.membership.nodes.contains_key(&peer) => Verdict::Sound,
             _ => self.verdict,
         };
-        let majority = cx.membership.replicas_of(shard).count() / 2 + 1;
-        let verdict =
-            self.own.iter().fold(standing, |so_far, &own| self.weigh(so_far, own, majority));
+        let jury = Jury::of(shard, cx);
+        let verdict = self.own.iter().fold(standing, |so_far, &own| self.weigh(so_far, own, &jury));
         if verdict != self.verdict {
             self.verdict = verdict;
             cx.assign(Job::WriteVerdict(verdict));
@@ -116,7 +135,7 @@ impl StateHashes {
         }
     }
 
-    fn weigh(&self, so_far: Verdict, own: StateHash, majority: usize) -> Verdict {
+    fn weigh(&self, so_far: Verdict, own: StateHash, jury: &Jury) -> Verdict {
         let votes = || {
             let at_slot = |state_hashes: &[StateHash]| {
                 state_hashes.iter().copied().find(|state_hash| state_hash.slot == own.slot)
@@ -125,16 +144,16 @@ impl StateHashes {
                 .iter()
                 .filter_map(move |(&peer, state_hashes)| Some((peer, at_slot(state_hashes)?)))
         };
-        let backers =
-            |state_hash: StateHash| votes().filter(|&(_, vote)| vote == state_hash).count();
+        let has_majority = |state_hash: StateHash| {
+            let backers = votes().chain([(jury.me, own)]).filter(|&(_, vote)| vote == state_hash);
+            backers.filter(|(node, _)| jury.members.contains(node)).count() >= jury.majority
+        };
         let mut dissent = votes().filter(|&(_, vote)| vote != own);
         match so_far {
             Verdict::Outvoted(_) => so_far,
             Verdict::Disputed(slot, _) if own.slot < slot => so_far,
-            _ if 1 + backers(own) >= majority => Verdict::Sound,
-            _ if dissent.clone().any(|(_, vote)| backers(vote) >= majority) => {
-                Verdict::Outvoted(own.slot)
-            }
+            _ if has_majority(own) => Verdict::Sound,
+            _ if dissent.clone().any(|(_, vote)| has_majority(vote)) => Verdict::Outvoted(own.slot),
             Verdict::Disputed(..) => so_far,
             Verdict::Sound => {
                 dissent.next().map_or(so_far, |(peer, _)| Verdict::Disputed(own.slot, peer))

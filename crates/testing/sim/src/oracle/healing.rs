@@ -49,6 +49,13 @@ fn of_replicas(before: &Membership, made: &Membership) -> Option<&'static str> {
     (zones(made.replicas_of(shard), made).len() >= at_first.len()).then_some("healer_removed")
 }
 
+/// The zones that the nodes' hosts are in. A host without one counts as its own.
 fn zones(nodes: impl Iterator<Item = NodeId>, membership: &Membership) -> BTreeSet<&str> {
-    nodes.map(|node| membership.nodes[&node].failure_domain()).collect()
+    let zone_of = |node| {
+        let host = membership.nodes[&node].host();
+        let labelled =
+            membership.nodes.values().find(|it| it.host() == host && !it.zone.is_empty());
+        labelled.map_or(host, |it| &it.zone)
+    };
+    nodes.map(zone_of).collect()
 }

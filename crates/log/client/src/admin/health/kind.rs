@@ -67,6 +67,7 @@ pub enum Kind {
     CertificateExpiring,
     RevocationMissing,
     StraySeed,
+    ZoneUnclear,
     CopiesInOnePlace,
     AuthorityExpiring,
 }
@@ -84,7 +85,7 @@ impl Kind {
             }
             ZoneDown | DiskStalled | MoveUnfinished | RevocationMissing | StraySeed
             | CopiesInOnePlace => Severity::Warning,
-            Healing | HealingBlocked => Severity::Warning,
+            Healing | HealingBlocked | ZoneUnclear => Severity::Warning,
             AuthorityExpiring => Severity::Warning,
         }
     }
@@ -198,6 +199,10 @@ impl Kind {
             Kind::AuthorityExpiring => {
                 "Renew or replace the authority, as 'Renewal' in docs/security.md says, and take the \
                  old one out of every ca.pem. Then run `gridlog certs renew`."
+            }
+            Kind::ZoneUnclear => {
+                "Give each node of that host the host's zone, with `gridlog member move NAME --zone \
+                 ZONE`."
             }
             Kind::CopiesInOnePlace => {
                 "Put one of those nodes elsewhere with `gridlog member replace`, or correct its zone \

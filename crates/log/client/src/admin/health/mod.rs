@@ -7,6 +7,7 @@ mod healing;
 mod kind;
 mod nodes;
 mod outage;
+mod placing;
 mod redundancy;
 mod service;
 mod stopping;

@@ -1,6 +1,6 @@
 //! The troubles of single nodes, and of the links between them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use gridlog_cluster::Domain;
@@ -33,10 +33,10 @@ pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Findin
 /// A named zone of several nodes, none of which answers, is one trouble in place of theirs.
 fn absent(survey: &Survey) -> Vec<Finding> {
     let is_up = |node: &NodeId| survey.nodes.get(node).is_some_and(|it| it.status.is_ok());
-    let mut zones = Domain::Zone.members(&survey.membership);
-    zones.retain(|name, nodes| {
-        name != Domain::UNNAMED_ZONE && nodes.len() > 1 && !nodes.iter().any(is_up)
-    });
+    let sets = survey.membership.fault_sets();
+    let zones = sets.of_kind(Domain::Zone).map(|it| (&it.name, &it.nodes - sets.unzoned()));
+    let mut zones = BTreeMap::from_iter(zones);
+    zones.retain(|_, nodes| nodes.len() > 1 && !nodes.iter().any(is_up));
     let in_zones: BTreeSet<_> = zones.values().flatten().collect();
     let others = survey.nodes.iter().filter(|(id, _)| !in_zones.contains(id));
     let lost = zones.iter().map(|(name, nodes)| {

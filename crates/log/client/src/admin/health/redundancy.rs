@@ -1,14 +1,11 @@
 //! Whether each part that requests need is at work, and would survive one more failure.
 
-use std::collections::BTreeSet;
-
-use gridlog_cluster::{Concentration, Copies, Domain};
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::status::{AcceptorStatus, Status};
 use gridlog_protocol::{Grid, NodeId, Role};
 
 use super::nodes::{disk_delay, is_cut_from, is_left_behind};
-use super::{Finding, Kind, STALL, some_of};
+use super::{Finding, Kind, STALL, placing, some_of};
 use crate::admin::Survey;
 
 pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
@@ -23,7 +20,7 @@ pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
         .chain(acceptors(survey))
         .chain(disks_in_doubt(survey))
         .chain(shards(survey))
-        .chain(concentrations(survey))
+        .chain(placing::findings(&survey.membership))
 }
 
 /// Whether the node has answered, and passes `test`.
@@ -167,53 +164,32 @@ fn failures_to_stop(
 /// One copy of data is a trouble even if the layout never had more. An empty shard needs no copy.
 fn shards(survey: &Survey) -> impl Iterator<Item = Finding> {
     let in_use = survey.membership.placement.shards();
-    let all = survey.membership.replicas_by_shard().into_iter();
-    all.filter(move |(shard, _)| in_use.contains(shard)).filter_map(move |(shard, replicas)| {
-        let count = |test: &dyn Fn(NodeId, &Status) -> bool| {
-            let serves = |it: &Status| it.replica.as_ref().is_some_and(|it| it.serving);
-            replicas.iter().filter(|&&id| is(survey, id, |it| serves(it) && test(id, it))).count()
+    let all = survey.membership.copy_rules().into_iter();
+    all.filter(move |(shard, _)| in_use.contains(shard)).filter_map(move |(shard, rule)| {
+        let serves = |id| is(survey, id, |it| it.replica.as_ref().is_some_and(|it| it.serving));
+        let works = |id| is_at_work(survey, id, Role::Replica);
+        let saves = |id| works(id) && is(survey, id, is_saving);
+        let count = |test: &dyn Fn(_) -> bool| rule.replicas.iter().filter(|&&it| test(it)).count();
+        let (saving, is_trimmed) = (count(&saves), rule.saved_by_enough(saves));
+        let too_few = match rule.lacks_copy_outside(saves) {
+            Some(place) => format!("no replica outside {place} is saving"),
+            None => "too few replicas are saving".into(),
         };
-        let in_touch = count(&|id, status| is_in_touch(survey, id, status));
-        let saving = count(&|id, it| is_saving(it) && is_in_touch(survey, id, it));
-        let (kind, detail) = match (count(&|_, _| true), in_touch, saving) {
+        let (kind, detail) = match (count(&serves), count(&works), saving) {
             (0, ..) => (Kind::ShardDown, "no replica is serving"),
             (_, 0, _) => (Kind::ShardDown, "its replicas are cut off from the log or the clients"),
             (_, 1, _) => (Kind::RedundancyLost, "only one replica is serving"),
             (.., 0) => (Kind::RedundancyLost, "no replica is saving"),
             (.., 1) => (Kind::RedundancyLost, "only one replica is saving"),
-            _ if saving < survey.membership.copies_to_trim(shard) => {
-                (Kind::RedundancyLost, "too few replicas are saving")
-            }
+            _ if !is_trimmed => (Kind::RedundancyLost, &*too_few),
             _ => return None,
         };
-        let consequence = match saving < survey.membership.copies_to_trim(shard) {
-            true => ", so the log is not trimmed, and writes stop once it is full",
-            false => "",
+        let consequence = match is_trimmed {
+            true => "",
+            false => ", so the log is not trimmed, and writes stop once it is full",
         };
         let consequence = if kind == Kind::ShardDown { "" } else { consequence };
         Some(Finding::new(kind, format!("shard {shard}"), format!("{detail}{consequence}")))
-    })
-}
-
-/// A cluster whose servers are all on one host, or in one zone, has nowhere else to put its copies.
-/// A shard's only replica has a trouble already, and a write quorum of one cannot be spread.
-fn concentrations(survey: &Survey) -> impl Iterator<Item = Finding> {
-    let membership = &*survey.membership;
-    let is_trouble = move |Concentration { domain, name, copies }: &Concentration| {
-        let has_server =
-            |nodes: &&BTreeSet<_>| nodes.iter().any(|id| membership.nodes[id].is_trusted());
-        let is_in_use = match copies {
-            Copies::Shard(shard) => membership.placement.shards().contains(shard),
-            Copies::WriteQuorum => true,
-        };
-        is_in_use
-            && name != Domain::UNNAMED_ZONE
-            && copies.count(membership) > 1
-            && domain.members(membership).values().filter(has_server).count() > 1
-    };
-    Concentration::all(membership).into_iter().filter(is_trouble).map(|it| {
-        let subject = format!("{} {}", it.domain, it.name);
-        Finding::new(Kind::CopiesInOnePlace, subject, format!("it holds {}", it.copies))
     })
 }
 

@@ -39,6 +39,7 @@ fn headline(survey: &Survey, config: &Config) -> io::Result<()> {
     )?;
     let (rows, columns, shards) = (grid.rows(), grid.columns.len(), membership.shards().len());
     say!("grid {rows}x{columns}, write quorum {}, shards {shards}", grid.write_quorum)?;
+    say!("{}", gridlog_cluster::bad_disks(membership))?;
     say!("settings: {}", settings::summary(&membership.settings))?;
     say!("log format {}, {}", membership.format, versions(survey))?;
     let backup = super::last_backup_s(survey).map(|it| crate::commands::audit::time(it * 1000));

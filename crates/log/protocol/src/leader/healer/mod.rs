@@ -34,6 +34,8 @@ const MOST_DOUBLINGS: u32 = 3;
 #[derive(Default)]
 pub(super) struct Healer {
     pub roll: RollCall,
+    /// The delays by which the roll has been called. Its counts mean nothing under others.
+    delays: Option<HealingDelays>,
     next_call: Time,
     /// How many roll calls this node has made. It is the healer's only clock.
     calls: u64,
@@ -48,7 +50,7 @@ pub(super) struct Healer {
 struct Failure {
     repair: Repair,
     why: String,
-    doublings: u32,
+    attempts: u32,
     retry_at_call: u64,
 }
 
@@ -63,15 +65,36 @@ impl Healer {
     }
 
     pub fn on_failure(&mut self, repair: Repair, why: String) {
-        let doublings = self.failure_of(&repair).map_or(0, |it| it.doublings);
+        let doublings = self.doublings(&repair);
         let retry_at_call = self.calls + (CALLS_PER_ABSENCE << doublings);
-        let doublings = MOST_DOUBLINGS.min(doublings + 1);
+        let attempts = self.failure_of(&repair).map_or(1, |it| it.attempts.saturating_add(1));
         self.failures.retain(|it| it.repair != repair);
-        self.failures.push(Failure { repair, why, doublings, retry_at_call });
+        self.failures.push(Failure { repair, why, attempts, retry_at_call });
     }
 
     fn failure_of(&self, repair: &Repair) -> Option<&Failure> {
         self.failures.iter().find(|it| it.repair == *repair)
+    }
+
+    fn doublings(&self, repair: &Repair) -> u32 {
+        self.failure_of(repair).map_or(0, |it| MOST_DOUBLINGS.min(it.attempts))
+    }
+
+    fn failures_to_seat(&self, node: NodeId) -> u32 {
+        let seats_it = |failure: &&Failure| match &failure.repair {
+            Repair::PassSeat { spare, .. } => *spare == node,
+            Repair::Grow(spares) => spares.contains(&node),
+            _ => false,
+        };
+        self.failures.iter().filter(seats_it).map(|it| it.attempts).sum()
+    }
+
+    /// Begins the roll call afresh if its period has changed.
+    fn set_delays(&mut self, delays: Option<HealingDelays>) {
+        let before = std::mem::replace(&mut self.delays, delays);
+        if before.map(|it| it.absence_ms) != delays.map(|it| it.absence_ms) {
+            (self.roll, self.next_call) = Default::default();
+        }
     }
 
     /// Returns the nodes to ask.
@@ -88,7 +111,9 @@ impl Healer {
         let rebuild_ms = delays.rebuild_ms.max(delays.absence_ms);
         let plan = Plan {
             now,
+            sets: now.fault_sets(),
             roll: &self.roll,
+            failures: &|spare| self.failures_to_seat(spare),
             calls_to_unseat: doubled.min(MOST_CALLS_TO_UNSEAT),
             calls_to_rebuild: CALLS_PER_ABSENCE * rebuild_ms / delays.absence_ms,
         };
@@ -104,11 +129,13 @@ impl Healer {
 
 impl Leader {
     pub(super) fn heal(&mut self, cx: &mut Context) {
+        self.healer.set_delays(cx.membership.healing.delays);
         let Some(delays) = cx.membership.healing.delays else { return };
         let period = Duration::from_millis(delays.absence_ms / CALLS_PER_ABSENCE);
         if !cx.every(&mut self.healer.next_call, period) {
             return;
         }
+        self.healer.roll.note_saving(|node| self.checkpoints.is_saving(node, cx));
         for node in self.healer.next_call(&cx.membership) {
             cx.send(node, Message::RollCall);
         }
@@ -132,6 +159,7 @@ impl Leader {
                     let name = now.name_of(node);
                     obstacles.push(format!("{name} is not removed: the shard's replicas differ"));
                 }
+                Ok(Repair::Remove(old)) if !self.has_settled_successor(old, cx) => {}
                 Ok(repair) => match self.vet(&repair.after(&now), cx) {
                     Ok(copies) => first = Some((repair, copies)),
                     Err(why) => {
@@ -144,9 +172,30 @@ impl Leader {
         if self.change.as_ref().and_then(Change::repair) != first.as_ref().map(|it| &it.0) {
             self.change = first.map(|(repair, copies)| {
                 tracing::warn!("healing: {}", repair.describe(&now));
-                let doublings = self.healer.failure_of(&repair).map_or(0, |it| it.doublings);
+                let doublings = self.healer.doublings(&repair);
                 Change::of_healer(Arc::new(repair.after(&now)), copies, repair, doublings, cx)
             });
+        }
+    }
+
+    /// Whether the successor of `old`, if it has one, has the shard on disk as of this epoch.
+    fn has_settled_successor(&self, old: NodeId, cx: &Context) -> bool {
+        let successor = cx.membership.healing.successors.get(&old);
+        successor.is_none_or(|&new| self.checkpoints.is_settled(new, cx))
+    }
+
+    /// The roll call is up to two periods old. An acceptor that votes again meanwhile keeps its seat,
+    /// since `health` already counts on it.
+    pub(super) fn on_voter_heard(&mut self, acceptor: NodeId) {
+        let was_absent = self.healer.roll.is_absent(acceptor);
+        self.healer.roll.on_sign_of_life(acceptor);
+        let is_leaving = match self.change.as_ref().and_then(Change::repair) {
+            Some(Repair::PassSeat { old, .. }) => *old == acceptor,
+            Some(Repair::Shrink(leaving)) => leaving.contains(&acceptor),
+            _ => false,
+        };
+        if was_absent && is_leaving && self.term.as_ref().is_some_and(|term| !term.is_ending()) {
+            self.change = None;
         }
     }
 

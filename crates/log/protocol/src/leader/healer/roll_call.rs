@@ -24,6 +24,13 @@ struct Record {
     is_heard_elsewhere: bool,
     answered_in_a_row: u64,
     missed: u64,
+    /// It was added while this node was calling the roll, and has never been heard.
+    is_awaited: bool,
+    /// For a replica: in how many calls in a row it has been saving the log.
+    saving: u64,
+    /// How many calls it has answered since it was last saving, and in how many of those it served.
+    without_saving: u64,
+    serving_unsaved: u64,
 }
 
 impl RollCall {
@@ -32,6 +39,26 @@ impl RollCall {
             self.0.entry(node).and_modify(|record| record.is_heard_elsewhere = true);
         }
         self.0.entry(from).and_modify(|it| (it.last_word, it.has_answered) = (Some(word), true));
+    }
+
+    /// The node has shown in another way that it is at work.
+    pub fn on_sign_of_life(&mut self, from: NodeId) {
+        self.0.entry(from).and_modify(|it| it.missed = 0);
+    }
+
+    /// Records which replicas are saving the log, by the reports that trimming goes by.
+    pub fn note_saving(&mut self, is_saving: impl Fn(NodeId) -> bool) {
+        for (&node, it) in &mut self.0 {
+            if is_saving(node) {
+                (it.saving, it.without_saving, it.serving_unsaved) = (it.saving + 1, 0, 0);
+                continue;
+            }
+            it.saving = 0;
+            if let Some(word) = it.last_word.as_ref().filter(|_| it.has_answered) {
+                it.without_saving += 1;
+                it.serving_unsaved += u64::from(word.is_serving);
+            }
+        }
     }
 
     /// Ends one call, and returns the nodes to ask in the next.
@@ -44,11 +71,13 @@ impl RollCall {
             it.answered_in_a_row = if it.has_answered { it.answered_in_a_row + 1 } else { 0 };
             let is_heard = it.has_answered || it.is_heard_elsewhere;
             it.missed = if is_heard { 0 } else { it.missed + u64::from(counts) };
+            it.is_awaited &= !is_heard;
             (it.has_answered, it.is_heard_elsewhere) = (false, false);
         }
+        let is_awaited = !self.0.is_empty();
         for (&id, member) in &membership.nodes {
             if member.is_blank() || member.roles.iter().copied().any(is_watched) {
-                self.0.entry(id).or_default();
+                self.0.entry(id).or_insert_with(|| Record { is_awaited, ..Record::default() });
             }
         }
         self.0.keys().copied().collect()
@@ -71,6 +100,33 @@ impl RollCall {
 
     pub fn is_absent(&self, node: NodeId) -> bool {
         self.missed(node) >= CALLS_PER_ABSENCE
+    }
+
+    pub fn is_awaited(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|it| it.is_awaited)
+    }
+
+    /// Whether the replica has been saving the log steadily.
+    pub fn is_saving(&self, replica: NodeId) -> bool {
+        self.0.get(&replica).is_some_and(|it| it.saving >= STEADY_CALLS)
+    }
+
+    pub fn calls_without_saving(&self, replica: NodeId) -> u64 {
+        self.0.get(&replica).map_or(0, |it| it.without_saving)
+    }
+
+    pub fn calls_serving_unsaved(&self, replica: NodeId) -> u64 {
+        self.0.get(&replica).map_or(0, |it| it.serving_unsaved)
+    }
+
+    /// Whether the replica answers, but has been of no help to trimming for as long as an absence.
+    pub fn is_lagging(&self, replica: NodeId) -> bool {
+        self.calls_without_saving(replica) >= CALLS_PER_ABSENCE
+    }
+
+    /// Whether the replica's last word, however old, was that it has diverged.
+    pub fn has_diverged(&self, replica: NodeId) -> bool {
+        self.0.get(&replica).and_then(|it| it.last_word.as_ref()).is_some_and(|it| it.has_diverged)
     }
 
     /// What the node says of itself, if it has been answering steadily.

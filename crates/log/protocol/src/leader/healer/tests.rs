@@ -1,10 +1,10 @@
 //! The healer's decisions, for nodes whose answers to its roll calls are scripted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
 use crate::wire::healing::Presence;
-use crate::{Grid, Member, Role, ShardId, testing};
+use crate::{Grid, Member, Placement, Role, ShardId, testing};
 
 const DELAYS: HealingDelays = HealingDelays::DEFAULT;
 const ABSENCE: u64 = CALLS_PER_ABSENCE;
@@ -18,6 +18,8 @@ struct Rig {
     healer: Healer,
     /// What each node answers.
     words: BTreeMap<NodeId, Presence>,
+    /// The replicas that save nothing, even if they serve.
+    unsaved: BTreeSet<NodeId>,
 }
 
 impl Rig {
@@ -29,7 +31,9 @@ impl Rig {
         now.nodes = (1..).map(NodeId).zip(members).collect();
         let column = |job| ["x", "y", "z"].map(|zone| now.id_of(&format!("{zone}{job}")).unwrap());
         now.grid = Grid::new(vec![column("a0").into(), column("a1").into()], 2);
-        let mut rig = Rig { now, healer: Healer::default(), words: BTreeMap::new() };
+        now.placement = Placement::even(3);
+        let (healer, words, unsaved) = Default::default();
+        let mut rig = Rig { now, healer, words, unsaved };
         rig.start("x y z");
         rig.call(3);
         rig
@@ -57,9 +61,16 @@ impl Rig {
         self.words.get_mut(&self.now.id_of(name).unwrap()).unwrap()
     }
 
+    fn member(&mut self, name: &str) -> &mut Member {
+        let id = self.now.id_of(name).unwrap();
+        self.now.nodes.get_mut(&id).unwrap()
+    }
+
     fn call(&mut self, calls: u64) {
         for _ in 0..calls {
             self.words.iter().for_each(|(&id, it)| self.healer.roll.on_answer(id, it.clone()));
+            let serves = |id| self.words.get(&id).is_some_and(|it| it.is_serving);
+            self.healer.roll.note_saving(|id| serves(id) && !self.unsaved.contains(&id));
             self.healer.next_call(&self.now);
         }
     }
@@ -216,11 +227,11 @@ fn a_shard_that_stops_the_trimming_is_rebuilt_at_once() {
 }
 
 #[test]
-fn a_successor_that_dies_gets_none_and_leaves_once_the_old_replica_serves() {
+fn a_successor_that_dies_as_the_last_spare_leaves_once_the_old_replica_serves() {
     let mut rig = Rig::new();
     rig.stop("yr0");
     rig.heal(REBUILD);
-    rig.stop("yb0");
+    rig.stop("yb");
     assert_eq!(rig.heal(2 * REBUILD), "");
     assert!(rig.is_blocked_by("yb0 is absent too"));
     rig.start("yr0");
@@ -283,4 +294,162 @@ fn only_two_of_a_few_shards_are_rebuilt_at_a_time() {
     assert_eq!(rig.heal(2 * REBUILD), "rebuilding yr0 on yb0; rebuilding yr1 on yb1");
     rig.start("yb0");
     assert_eq!(rig.heal(ABSENCE), "removing yr0; rebuilding yr2 on yb2");
+}
+
+#[test]
+fn a_successor_that_dies_or_cannot_save_makes_way_for_the_next_spare() {
+    type Fault = fn(&mut Rig);
+    let faults: [(Fault, u64); 3] = [
+        (|rig| rig.stop("yb0"), REBUILD),
+        (|rig| rig.word("yb0").state_limit_bytes = 0, 1),
+        (
+            |rig| (rig.word("yb0").is_serving, rig.unsaved) = (true, [rig.named("yb0")[0]].into()),
+            REBUILD,
+        ),
+    ];
+    for (fault, calls) in faults {
+        let mut rig = Rig::new();
+        rig.stop("yr0");
+        rig.heal(REBUILD);
+        fault(&mut rig);
+        assert_eq!(rig.heal(calls - 1), "");
+        assert_eq!(rig.heal(2), "removing yb0; rebuilding yr0 on yb1");
+    }
+}
+
+#[test]
+fn a_replica_is_not_removed_for_a_successor_that_has_saved_nothing() {
+    let mut rig = Rig::new();
+    rig.stop("yr0");
+    rig.heal(REBUILD);
+    rig.start("yr0 yb0");
+    rig.unsaved.extend(rig.named("yb0"));
+    assert_eq!(rig.heal(2 * ABSENCE), "");
+    assert!(rig.is_blocked_by("the disk of its successor yb0"));
+    assert_eq!(rig.heal(REBUILD), "removing yb0");
+}
+
+#[test]
+fn a_replica_that_returns_and_is_outvoted_is_not_removed() {
+    let mut rig = Rig::new();
+    rig.stop("yr0");
+    rig.heal(REBUILD);
+    rig.start("yr0 yb0");
+    rig.word("yr0").is_serving = false;
+    assert_eq!(rig.heal(ABSENCE), "");
+    rig.word("yr0").has_diverged = true;
+    assert_eq!(rig.heal(2 * REBUILD), "");
+    rig.stop("yr0");
+    assert_eq!(rig.heal(2 * REBUILD), "");
+    assert!(rig.is_blocked_by("differ"));
+}
+
+#[test]
+fn a_replaced_replica_that_has_another_role_is_not_removed() {
+    let mut rig = Rig::new();
+    rig.member("yr0").roles.insert(Role::Leader);
+    rig.stop("yr0");
+    rig.heal(REBUILD);
+    rig.start("yb0");
+    assert_eq!(rig.heal(REBUILD), "");
+    assert!(rig.is_blocked_by("other roles"));
+}
+
+#[test]
+fn a_replica_that_does_not_keep_up_is_no_copy() {
+    let mut rig = Rig::new();
+    rig.unsaved.extend(rig.named("xr0"));
+    assert_eq!(rig.heal(2 * REBUILD), "");
+    rig.stop("yr0");
+    assert_eq!(rig.heal(ABSENCE), "rebuilding yr0 on yb0");
+}
+
+#[test]
+fn replicas_that_an_operator_has_yet_to_start_get_no_successor() {
+    let mut rig = Rig::new();
+    let new = [("x", "r3"), ("y", "r3"), ("z", "r3"), ("w", "r0")].map(|it| member(it.0, it.1));
+    rig.now.nodes.extend((100..).map(NodeId).zip(new));
+    rig.member("wr0").zone = "x".into();
+    rig.start("xr3");
+    assert_eq!(rig.heal(2 * REBUILD), "");
+}
+
+#[test]
+fn a_spare_on_the_host_of_another_seat_of_the_column_is_not_seated() {
+    for label in ["", "x", "y"] {
+        let mut rig = Rig::new();
+        (rig.member("ys").address, rig.member("ys").zone) = ("xa0:3".into(), label.into());
+        rig.stop("ya");
+        rig.now.grid.columns.truncate(1);
+        assert_eq!(rig.heal(REBUILD), "shrinking the grid by unseating ya0");
+    }
+}
+
+#[test]
+fn a_grid_in_fewer_than_three_zones_grows_again() {
+    for zones in [["x", "x", "x"], ["x", "x", "z"]] {
+        let mut rig = Rig::new();
+        for member in rig.now.nodes.values_mut() {
+            member.zone = zones["xyz".find(&member.zone).unwrap()].into();
+        }
+        rig.stop("ya0 xs ys zs");
+        assert!(rig.heal(2 * ABSENCE).starts_with("shrinking"));
+        rig.start("ya0");
+        assert!(rig.heal(ABSENCE).starts_with("growing"));
+    }
+}
+
+#[test]
+fn a_zone_that_has_got_its_seat_back_from_another_gets_no_second() {
+    let mut rig = Rig::new();
+    rig.stop("y zs");
+    rig.heal(2 * ABSENCE);
+    rig.stop("za0");
+    rig.call(1);
+    rig.start("y");
+    assert_eq!(rig.heal(REBUILD), "passing the seat of za0 to ys");
+    rig.start("za0");
+    assert_eq!(rig.heal(ABSENCE), "growing the grid by seating za0, ya1");
+}
+
+#[test]
+fn the_next_spare_is_tried_when_one_could_not_be_seated() {
+    let mut rig = Rig::new();
+    rig.member("xs").zone = "y".into();
+    rig.stop("ya0");
+    rig.call(ABSENCE);
+    rig.healer.on_failure(rig.next_repair().unwrap(), "a hung disk".into());
+    rig.call(2 * ABSENCE);
+    assert_eq!(rig.heal(1), "passing the seat of ya0 to ys");
+
+    let mut rig = Rig::new();
+    rig.stop("y");
+    rig.heal(2 * ABSENCE);
+    rig.start("y");
+    rig.call(ABSENCE);
+    rig.healer.on_failure(rig.next_repair().unwrap(), "a hung disk".into());
+    assert_eq!(rig.heal(1), "growing the grid by seating ys, ya1");
+}
+
+#[test]
+fn a_column_leaves_another_the_only_spare_that_fits_it() {
+    let mut rig = Rig::new();
+    rig.stop("y");
+    rig.heal(2 * ABSENCE);
+    for (name, zone) in [("za1", "w"), ("xs", "y"), ("zs", "w")] {
+        rig.member(name).zone = zone.into();
+    }
+    assert_eq!(rig.heal(1), "growing the grid by seating zs, xs");
+}
+
+#[test]
+fn a_new_absence_begins_the_roll_call_afresh() {
+    let mut rig = Rig::new();
+    rig.healer.set_delays(Some(HealingDelays { absence_ms: 7_200_000, ..DELAYS }));
+    rig.healer.next_call = Time::default() + Duration::from_secs(720);
+    rig.stop("ya0");
+    rig.call(ABSENCE - 1);
+    rig.healer.set_delays(Some(DELAYS));
+    assert_eq!(rig.healer.next_call, Time::default());
+    assert_eq!(rig.heal(ABSENCE - 1), "");
 }

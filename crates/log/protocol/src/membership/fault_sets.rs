@@ -1,0 +1,158 @@
+//! The one definition of which nodes may fail together.
+//!
+//! A **fault set** is a host, or a zone with every node on its hosts. So a node is in the zone of
+//! its host whatever its own label says. A host without a zone may be in any, and counts in all.
+//!
+//! Trimming, the healer, the guards of the operator's commands, `init` and `health` all use these sets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv6Addr;
+
+use crate::{Member, Membership, NodeId};
+
+/// A kind of thing that may be lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Domain {
+    Node,
+    Host,
+    Zone,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FaultSet {
+    pub domain: Domain,
+    /// As the first of its nodes spells it.
+    pub name: String,
+    pub nodes: BTreeSet<NodeId>,
+}
+
+/// All the fault sets of one membership. Every node is in exactly one host.
+#[derive(Clone, Debug, Default)]
+pub struct FaultSets {
+    /// The hosts, and then the zones.
+    sets: Vec<FaultSet>,
+    /// For each node, the indices of its sets, in order.
+    of_node: BTreeMap<NodeId, Vec<usize>>,
+    unzoned: BTreeSet<NodeId>,
+    servers: BTreeSet<NodeId>,
+}
+
+/// What all the spellings of one host have in common.
+pub fn host_key(host: &str) -> String {
+    let in_brackets = host.strip_prefix('[').and_then(|it| it.strip_suffix(']'));
+    match in_brackets.and_then(|it| it.parse::<Ipv6Addr>().ok()) {
+        Some(address) => address.to_canonical().to_string(),
+        None => host.trim_end_matches('.').to_lowercase(),
+    }
+}
+
+/// What all the spellings of one zone have in common.
+pub fn zone_key(zone: &str) -> String {
+    zone.trim().to_lowercase().replace(['_', ' '], "-")
+}
+
+impl Membership {
+    /// What all the names of the machine `host` have in common.
+    pub fn machine_key(&self, host: &str) -> String {
+        let key = host_key(host);
+        if key == "localhost" { "127.0.0.1".into() } else { key }
+    }
+
+    /// This reads every member, so a caller that asks many questions keeps the result.
+    pub fn fault_sets(&self) -> FaultSets {
+        let empty = |domain, name: &str| FaultSet { domain, name: name.into(), nodes: [].into() };
+        let mut hosts = BTreeMap::new();
+        for (&id, member) in &self.nodes {
+            let host = hosts.entry(self.machine_key(member.host()));
+            host.or_insert_with(|| empty(Domain::Host, member.host())).nodes.insert(id);
+        }
+        let is_server = |(&id, member): (_, &Member)| member.is_trusted().then_some(id);
+        let servers = BTreeSet::from_iter(self.nodes.iter().filter_map(is_server));
+        // A cluster on one machine is a rehearsal, in which each node is in the zone of its label.
+        let places: Vec<BTreeSet<_>> = match hosts.values().any(|it| it.nodes.is_superset(&servers))
+        {
+            true => self.nodes.keys().map(|&id| [id].into()).collect(),
+            false => hosts.values().map(|it| it.nodes.clone()).collect(),
+        };
+        let (mut zones, mut unzoned) = (BTreeMap::new(), BTreeSet::new());
+        for nodes in &places {
+            let labels = nodes.iter().map(|id| &self.nodes[id].zone).filter(|it| !it.is_empty());
+            let labels = BTreeSet::from_iter(labels);
+            if labels.is_empty() {
+                unzoned.extend(nodes);
+            }
+            for label in labels {
+                let zone = zones.entry(zone_key(label));
+                zone.or_insert_with(|| empty(Domain::Zone, label)).nodes.extend(nodes);
+            }
+        }
+        zones.values_mut().for_each(|zone| zone.nodes.extend(&unzoned));
+
+        let sets = Vec::from_iter(hosts.into_values().chain(zones.into_values()));
+        let mut of_node = BTreeMap::<_, Vec<_>>::new();
+        for (index, set) in sets.iter().enumerate() {
+            set.nodes.iter().for_each(|&node| of_node.entry(node).or_default().push(index));
+        }
+        FaultSets { sets, of_node, unzoned, servers }
+    }
+}
+
+impl FaultSet {
+    pub fn has(&self, node: NodeId) -> bool {
+        self.nodes.contains(&node)
+    }
+}
+
+impl FaultSets {
+    pub fn iter(&self) -> impl Iterator<Item = &FaultSet> {
+        self.sets.iter()
+    }
+
+    pub fn of_kind(&self, domain: Domain) -> impl Iterator<Item = &FaultSet> {
+        self.iter().filter(move |set| set.domain == domain)
+    }
+
+    /// The node's host, and then its zones. A former member is in none.
+    pub fn with(&self, node: NodeId) -> impl Iterator<Item = &FaultSet> {
+        self.of_node.get(&node).into_iter().flatten().map(|&index| &self.sets[index])
+    }
+
+    /// The nodes on hosts without a zone. Every zone has them.
+    pub fn unzoned(&self) -> &BTreeSet<NodeId> {
+        &self.unzoned
+    }
+
+    /// Whether `node` is known to be in `set`, and is not counted there only for want of a zone.
+    pub fn is_surely_in(&self, set: &FaultSet, node: NodeId) -> bool {
+        set.has(node) && (set.domain != Domain::Zone || !self.unzoned.contains(&node))
+    }
+
+    /// Whether `set` has every server, so that the cluster has nowhere else to put a copy.
+    pub fn is_whole_cluster(&self, set: &FaultSet) -> bool {
+        set.nodes.is_superset(&self.servers)
+    }
+
+    pub fn is_one_machine(&self) -> bool {
+        self.of_kind(Domain::Host).any(|host| self.is_whole_cluster(host))
+    }
+
+    /// Whether `spare` may take the place that `old` has or had in `group`, which is a column or a
+    /// shard's replicas. No fault set may gain a member of the group, unless it has none.
+    pub fn may_replace(&self, spare: NodeId, old: NodeId, group: &[NodeId]) -> bool {
+        let are_both_unzoned = [spare, old].iter().all(|it| self.unzoned.contains(it));
+        self.with(spare).all(|set| {
+            let loses_one = self.is_surely_in(set, old) || are_both_unzoned && set.has(old);
+            let has_another = group.iter().any(|&it| it != old && set.has(it));
+            loses_one || !has_another || self.is_whole_cluster(set)
+        })
+    }
+
+    /// How many of the `others` share a zone with `node`, and how many share its host.
+    pub fn crowding(&self, node: NodeId, others: &[NodeId]) -> [usize; 2] {
+        [Domain::Zone, Domain::Host].map(|domain| {
+            let sets = self.with(node).filter(|set| set.domain == domain);
+            sets.map(|set| others.iter().filter(|&&it| set.has(it)).count()).max().unwrap_or(0)
+        })
+    }
+}
