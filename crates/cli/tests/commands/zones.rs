@@ -77,6 +77,26 @@ fn one_command_drains_a_machine_and_one_replaces_a_dead_one() {
 }
 
 #[test]
+fn a_new_node_takes_the_zone_of_its_host() {
+    let shell = Shell::with_cluster(&format!("{LAYOUT} --grid 3x1"));
+    let (seat, spare_host) = (shell.node("acceptor-0-2"), "127.0.1.3");
+    assert_eq!(seat["zone"], "z3");
+    let order = format!("member replace --host {} --with {spare_host}", host_of(&seat));
+    shell.fail(&order, "with zone z1, which would hold a whole write quorum");
+    shell.fail(&format!("member add-spare --host {spare_host} --zone z3"), "is in zone z1");
+    assert_eq!(shell.status()["epoch"], 0);
+
+    shell.run("shard add");
+    let new = shell.nodes().into_iter().filter(|it| it["shard"] == 1);
+    assert_eq!(Vec::from_iter(new.map(|it| it["zone"].clone())), ["z1", "z2", "z3"]);
+
+    shell.run("member move acceptor-0-2 --zone=");
+    kill(&shell, |node| node["name"] == "acceptor-0-1");
+    let verdict = shell.command("health --may-stop z3").output().unwrap();
+    assert!(String::from_utf8_lossy(&verdict.stdout).contains("no working quorum"), "{verdict:?}");
+}
+
+#[test]
 fn a_purchase_is_sized_without_a_hosts_file() {
     let shell = Shell::new();
     let said = shell.run("init --rate 3900000 --files 2000000000 --sidecars 24");

@@ -164,9 +164,9 @@ fn each_frontends_host_gets_one_sidecar_and_nothing_else() {
 
 #[test]
 fn a_host_may_have_roles_and_no_zone() {
-    let hosts = hosts::parse("web1 sidecar\ndb1 leader,proxy\ndb2 east").unwrap();
+    let hosts = hosts::parse("web1 sidecar\ndb1 leader,proxy\ndb2\nweb2 east sidecar").unwrap();
     let read: Vec<_> = hosts.iter().map(|host| (&*host.zone, host.roles.len())).collect();
-    assert_eq!(read, [("", 1), ("", 2), ("east", 0)]);
+    assert_eq!(read, [("", 1), ("", 2), ("", 0), ("east", 1)]);
     assert!(hosts::parse("db1 leader,cook").unwrap_err().contains("not a role"));
 }
 

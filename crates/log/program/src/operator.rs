@@ -157,7 +157,12 @@ impl Operator {
                 }
                 Step::Propose(next) => *next,
             };
-            self.check_redundancy(&present, &next)?;
+            self.check_redundancy(&present, &next).map_err(|weakening| {
+                match self.outage(&survey, &next) {
+                    Some(what) => anyhow!("no running {what} would be left, and {weakening}"),
+                    None => weakening,
+                }
+            })?;
             self.check_addresses(&present, &next)?;
             gridlog_cluster::hosts::check_spellings(&present, &next).map_err(anyhow::Error::msg)?;
             if let Some(what) = self.outage(&survey, &next).filter(|_| change == Change::NotMade) {

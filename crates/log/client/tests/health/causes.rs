@@ -79,3 +79,34 @@ fn vouching_is_not_advised_where_it_is_needless_or_would_not_help() {
         assert!(reports.health().troubles.iter().all(|it| it.kind != Kind::DiskInDoubt));
     }
 }
+
+#[test]
+fn a_shrunk_grid_is_a_trouble_whatever_the_healer_says() {
+    use gridlog_protocol::membership::{HealingDelays, Repair};
+
+    let first = three_replicas().0.membership;
+    let mut shrunk = Membership::clone(&first);
+    Repair::Shrink(vec![first.grid.columns[0][2]]).apply(&mut shrunk);
+    Reports::of(shrunk.clone()).expect(Severity::Warning, &["healing_blocked the healer"]);
+    shrunk.healing.delays = Some(HealingDelays::DEFAULT);
+    Reports::of(shrunk).expect(Severity::Warning, &["healing the healer"]);
+}
+
+#[test]
+fn two_saving_replicas_in_one_zone_are_said_not_to_trim_the_log() {
+    let mut membership = Membership::clone(&three_zones().0.membership);
+    let moved = membership.id_of("replica-0-1").unwrap();
+    membership.nodes.get_mut(&moved).unwrap().zone = "z0".into();
+    let mut reports = Reports::of(membership);
+    reports.stop("replica-0-2");
+    let detail = reports.health().troubles.remove(1).detail;
+    assert!(detail.starts_with("no replica outside zone z0 is saving, so the log is not trimmed"));
+}
+
+#[test]
+fn a_host_with_data_and_no_zone_is_a_trouble_among_hosts_that_have_one() {
+    let mut membership = Membership::clone(&three_zones().0.membership);
+    let unlabelled = membership.id_of("replica-0-1").unwrap();
+    membership.nodes.get_mut(&unlabelled).unwrap().zone.clear();
+    Reports::of(membership).expect(Severity::Warning, &["zone_unclear host replica-0-1"]);
+}

@@ -126,3 +126,20 @@ fn the_healer_removes_a_replica_only_once_its_successor_has_saved_the_shard() {
     c.run_ms(10_000);
     assert!(!c.host("l1").cx.membership.nodes.contains_key(&old));
 }
+
+#[test]
+fn an_acceptor_that_votes_again_during_the_last_roll_call_keeps_its_seat() {
+    for away_ms in (9000..12_500).step_by(250) {
+        let mut c = Cluster::new(MAJORITY);
+        c.reconfigure(|next| next.healing.delays = Some(HealingDelays::DEFAULT)).unwrap();
+        c.run_ms(3000);
+        c.crash("a3");
+        c.run_ms(away_ms);
+        c.start("a3");
+        let is_shrunk = |c: &mut Cluster| c.host("l1").cx.membership.is_shrunk();
+        c.run_until("it votes or is unseated", |c| is_shrunk(c) || c.is_voter("a3"));
+        let (was_shrunk, epoch) = (is_shrunk(&mut c), c.host("l1").cx.membership.epoch);
+        c.run_ms(3000);
+        assert!(was_shrunk || c.host("l1").cx.membership.epoch == epoch, "after {away_ms} ms");
+    }
+}

@@ -58,6 +58,20 @@ fn with_no_majority_both_stop_until_one_comes_to_decide() {
 }
 
 #[test]
+fn a_successor_does_not_outvote_the_replica_that_it_replaces() {
+    let mut shard = Shard::new(3);
+    shard.churn(20);
+    for index in 0..3 {
+        shard
+            .change_membership(index, |it| it.healing.successors = [(NodeId(0), NodeId(2))].into());
+    }
+    mislead(&mut shard);
+    for index in 0..3 {
+        assert!(shard.status(index).waiting[0].contains("no majority tells which is right"));
+    }
+}
+
+#[test]
 fn nobody_is_rebuilt_from_a_replica_that_has_diverged() {
     let mut shard = Shard::new(3);
     shard.churn(100);

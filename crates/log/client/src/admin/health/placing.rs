@@ -6,12 +6,22 @@ use gridlog_protocol::{Member, Membership, NodeId, Role};
 
 use super::{Finding, Kind};
 
+/// A host that holds every copy of something is not blamed for its zones as well.
 pub fn findings(membership: &Membership) -> Vec<Finding> {
-    let sets = membership.fault_sets();
-    let crowded = Concentration::all(membership).into_iter();
-    let mut all = Vec::from_iter(crowded.filter_map(|it| concentration(&it, membership, &sets)));
+    let (sets, mut all, mut named) = (membership.fault_sets(), Vec::new(), Vec::new());
+    for it in Concentration::all(membership) {
+        if let Some(finding) = concentration(&it, membership, &sets)
+            && !named.contains(&it.holders)
+        {
+            all.push(finding);
+            named.push(it.holders);
+        }
+    }
     if !sets.is_one_machine() {
-        all.extend(sets.of_kind(Domain::Host).filter_map(|it| unclear_zone(it, membership, &sets)));
+        let hosts = sets
+            .of_kind(Domain::Host)
+            .filter(|host| !named.iter().any(|it| it.iter().all(|&node| host.has(node))));
+        all.extend(hosts.filter_map(|host| unclear_zone(host, membership, &sets)));
     }
     all
 }

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use super::roll_call::{CALLS_PER_ABSENCE, RollCall};
+use super::roll_call::{CALLS_PER_ABSENCE, RollCall, STEADY_CALLS};
 use crate::membership::{Domain, FaultSet, FaultSets, Repair};
 use crate::{Membership, NodeId, Role};
 
@@ -125,13 +125,13 @@ impl Plan<'_> {
         if replicas.iter().any(|&it| self.roll.has_diverged(it)) {
             return obstacle("the shard's replicas differ");
         }
-        if self.is_serving(new) && self.roll.is_saving(new) {
+        if self.is_serving(new) && self.roll.calls_saving(new) > 0 {
             if self.now.nodes[&old].roles.len() > 1 {
                 return obstacle("it has other roles too, so use `gridlog member replace`");
             }
             // One that has just returned has yet to compare its state with the others'.
             let is_judged = self.roll.is_absent(old)
-                || self.is_serving(old) && self.roll.is_saving(old)
+                || self.is_serving(old) && self.roll.calls_saving(old) >= STEADY_CALLS
                 || self.roll.calls_without_saving(old) >= self.calls_to_rebuild;
             return is_judged.then_some(Ok(Repair::Remove(old)));
         }

@@ -11,7 +11,7 @@ use crate::{Membership, NodeId, Role};
 /// A node is absent once it has missed this many roll calls.
 pub const CALLS_PER_ABSENCE: u64 = 10;
 /// A node is relied on once it has answered this many in a row.
-const STEADY_CALLS: u64 = 2;
+pub const STEADY_CALLS: u64 = 2;
 
 #[derive(Default)]
 pub struct RollCall(BTreeMap<NodeId, Record>);
@@ -106,9 +106,8 @@ impl RollCall {
         self.0.get(&node).is_some_and(|it| it.is_awaited)
     }
 
-    /// Whether the replica has been saving the log steadily.
-    pub fn is_saving(&self, replica: NodeId) -> bool {
-        self.0.get(&replica).is_some_and(|it| it.saving >= STEADY_CALLS)
+    pub fn calls_saving(&self, replica: NodeId) -> u64 {
+        self.0.get(&replica).map_or(0, |it| it.saving)
     }
 
     pub fn calls_without_saving(&self, replica: NodeId) -> u64 {
