@@ -127,6 +127,7 @@ impl Membership {
             plain,
             settings,
             former_names: Default::default(),
+            aliases: Default::default(),
             moved: Default::default(),
             copies: None,
             healing: Default::default(),

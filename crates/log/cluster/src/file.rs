@@ -218,6 +218,7 @@ impl File {
             plain: self.plain,
             settings: self.first_settings,
             former_names: Default::default(),
+            aliases: Default::default(),
             moved: Default::default(),
             copies: self.copies,
             healing: Healing { delays: self.first_healing, ..Healing::default() },

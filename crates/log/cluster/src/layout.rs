@@ -149,6 +149,7 @@ impl Layout {
             plain: self.plain,
             settings: Default::default(),
             former_names: Default::default(),
+            aliases: Default::default(),
             moved: Default::default(),
             copies: self.copies.map(usize::from),
             healing: Default::default(),

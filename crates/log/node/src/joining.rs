@@ -81,8 +81,9 @@ pub fn readdress(
         tracing::warn!("using addresses from the configuration in place of those in the log");
         dir.cache_membership(&corrected).map_err(NodeError::Cache)?;
     }
-    if before.as_ref() != Some(&config.first) {
-        dir.keep_first_membership(&config.first).map_err(NodeError::Cache)?;
+    let seen = readdressing.without_edited_zones(&config.first);
+    if before.as_ref() != Some(&seen) {
+        dir.keep_first_membership(&seen).map_err(NodeError::Cache)?;
     }
     Ok((corrected, readdressing))
 }

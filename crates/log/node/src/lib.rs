@@ -19,6 +19,7 @@ pub mod exposition;
 mod first_start;
 mod gauges;
 mod heartbeats;
+mod host_id;
 mod inbox;
 mod joining;
 mod listening;

@@ -130,6 +130,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     cx.readdressing = readdressing;
     let mut host = Host::new(cx, recovered);
     host.saved_places = places.clone();
+    host.host_id = crate::host_id::find(endpoint.local_address()?);
     host.cx.audit_trail.describe_write = Some(S::PARTS.labels.audited);
     let auditor = crate::auditor::Auditor::start(&options.data, &mut host.cx);
 

@@ -82,7 +82,7 @@ pub use latency::Stage;
 pub use learner::Learner;
 pub use log_id::LogId;
 pub use marks::Mark;
-pub use membership::{Member, Membership, Role};
+pub use membership::{HostId, Member, Membership, Role};
 pub use note::Note;
 pub use placement::{PartitionSet, Placement, ShardMap};
 pub use readdressing::Readdressing;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::copies::CopyRule;
-pub use self::fault_sets::{Domain, FaultSet, FaultSets, host_key, zone_key};
+pub use self::fault_sets::{Domain, FaultSet, FaultSets, HostId, host_key, zone_key};
 pub use self::healing::{Healing, HealingDelays, Repair};
 use crate::{
     ClusterSettings, Epoch, Fingerprint, Grid, LogFormat, LogId, NodeId, Placement, Setting,
@@ -117,6 +117,14 @@ pub struct Membership {
         deserialize_with = "encoding::in_text_only"
     )]
     pub healing: Healing,
+    /// Each name of a machine that has several, with the one that stands for them all. They are
+    /// [keys](host_key). Filled in by the leader, from format 5.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(
+        serialize_with = "encoding::to_text_only",
+        deserialize_with = "encoding::in_text_only"
+    )]
+    pub aliases: BTreeMap<String, String>,
 }
 
 /// Why a membership could not work.

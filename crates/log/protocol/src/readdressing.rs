@@ -3,6 +3,8 @@
 //! A change of membership needs a leader, and there is none while the nodes cannot find each other. So
 //! each node corrects the addresses in the memberships that it holds and passes on. The next change of
 //! membership starts from those, and so logs them. No decision that nodes must share depends on an address.
+//!
+//! State hashes cover the zones, so no node corrects those by itself. The leader logs an edited zone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +17,8 @@ pub type Addresses = [String; 2];
 #[derive(Clone, Debug, Default)]
 pub struct Readdressing {
     edits: Vec<Edit>,
+    /// The old and the new zone of each first member whose zone has been edited.
+    zones: BTreeMap<NodeId, [String; 2]>,
     /// Where the file has the first members.
     in_file: BTreeMap<NodeId, Addresses>,
     /// Where these members are, whatever the log says.
@@ -45,6 +49,7 @@ impl Readdressing {
     ) -> Readdressing {
         let both =
             before.nodes.iter().filter_map(|(&id, old)| Some((id, old, now.nodes.get(&id)?)));
+        let zones = both.clone().map(|(id, old, new)| (id, [old, new].map(|it| it.zone.clone())));
         let edits = both.flat_map(|(member, old, new)| {
             [0, 1].map(|which| {
                 let [old, new] = [old, new].map(|it| addresses_of(it)[which].clone());
@@ -54,6 +59,7 @@ impl Readdressing {
         let in_file = now.nodes.iter().map(|(&id, it)| (id, addresses_of(it).map(String::clone)));
         Readdressing {
             edits: edits.filter(|edit| edit.old != edit.new).collect(),
+            zones: zones.filter(|(_, [old, new])| old != new).collect(),
             in_file: in_file.collect(),
             listed,
         }
@@ -78,12 +84,31 @@ impl Readdressing {
         if corrected.check().is_ok() { corrected } else { change }
     }
 
+    /// Gives each member whose zone has been edited, and that still has the old one, its new zone.
+    pub fn edit_zones(&self, membership: &mut Membership) {
+        for (id, [old, new]) in &self.zones {
+            let member = membership.nodes.get_mut(id).filter(|it| it.zone == *old);
+            member.into_iter().for_each(|it| it.zone.clone_from(new));
+        }
+    }
+
+    /// Puts back the old zones of the edits that have yet to be logged. A node remembers its file in
+    /// that form, so that those edits outlast a restart.
+    pub fn without_edited_zones(&self, first: &Membership) -> Membership {
+        let mut unedited = first.clone();
+        for (id, [old, _]) in &self.zones {
+            unedited.nodes.entry(*id).and_modify(|it| it.zone.clone_from(old));
+        }
+        unedited
+    }
+
     /// Corrects the next membership that a node takes. An edit lapses once a membership no longer has
     /// the old address, so that the member can be moved back there.
     pub fn apply(&mut self, logged: Arc<Membership>) -> Arc<Membership> {
         self.edits.retain(|Edit { member, which, old, .. }| {
             logged.nodes.get(member).is_some_and(|it| addresses_of(it)[*which] == old)
         });
+        self.zones.retain(|id, [old, _]| logged.nodes.get(id).is_some_and(|it| it.zone == *old));
         if self.edits.is_empty() && self.listed.is_empty() {
             return logged;
         }

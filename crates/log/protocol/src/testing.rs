@@ -30,6 +30,7 @@ pub fn proxies(count: u32) -> Context {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        aliases: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

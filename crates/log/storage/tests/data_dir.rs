@@ -176,6 +176,7 @@ fn a_cached_membership_comes_back_unless_it_is_damaged() {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        aliases: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

@@ -50,6 +50,7 @@ pub fn membership() -> Arc<Membership> {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        aliases: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

@@ -277,6 +277,7 @@ pub fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
         plain,
         settings: Default::default(),
         former_names: Default::default(),
+        aliases: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

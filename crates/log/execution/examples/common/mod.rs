@@ -28,6 +28,7 @@ pub fn lane<S: StateMachine>(index: usize, count: usize) -> Lane<S> {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        aliases: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

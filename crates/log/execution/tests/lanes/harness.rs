@@ -72,6 +72,7 @@ pub fn membership(shards: u16) -> Membership {
         plain: false,
         settings: ClusterSettings { session_ttl_ms: SESSION_TTL_MS, ..ClusterSettings::INITIAL },
         former_names: Default::default(),
+        aliases: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

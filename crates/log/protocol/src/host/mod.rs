@@ -30,8 +30,8 @@ use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProx
 use crate::wire::status::Status;
 use crate::wire::trust::Trust;
 use crate::{
-    BackupPlaces, Ballot, ConnId, Context, Epoch, Member, Membership, NodeId, Note, Principal,
-    Role, Tag, Time, timeouts,
+    BackupPlaces, Ballot, ConnId, Context, Epoch, HostId, LogFormat, Member, Membership, NodeId,
+    Note, Principal, Role, Tag, Time, timeouts,
 };
 
 /// A driver sets the clocks in [`cx`](Self::cx), reports a round of events, calls
@@ -49,7 +49,10 @@ pub struct Host<R: ReplicaRole> {
     pub offered_places: BackupPlaces,
     /// The log's format, once a server has shown it to be later than any that this node serves. The
     /// node can do nothing more, so the driver ends the process.
-    pub unserved_format: Option<crate::LogFormat>,
+    pub unserved_format: Option<LogFormat>,
+    /// The machine that the node runs on, if the driver can tell.
+    pub host_id: Option<HostId>,
+    next_host_report: (Epoch, Time),
     batcher: Option<Batcher>,
     leader: Option<Leader>,
     proxy: Option<Proxy>,
@@ -95,6 +98,8 @@ impl<R: ReplicaRole> Host<R> {
         // Its vote log may be the first to tell a node that it has been removed.
         let has_shard = cx.membership.has_role(cx.me, Role::Replica);
         Host {
+            host_id: None,
+            next_host_report: Default::default(),
             batcher: roles.contains(&Role::Batcher).then(|| Batcher::new(&cx)),
             leader: roles.contains(&Role::Leader).then(|| Leader::new(&cx)),
             proxy: roles.contains(&Role::Proxy).then(|| Proxy::new(&cx)),
@@ -267,6 +272,26 @@ impl<R: ReplicaRole> Host<R> {
         Some(())
     }
 
+    /// Tells the leader nodes which machine this is, at once in each epoch and then as often as a replica
+    /// reports. Batchers and unbatchers hold no data, and have no other need of a link to a leader.
+    fn report_host(&mut self) {
+        let cx = &mut self.cx;
+        let Some(id) = self.host_id.filter(|_| cx.membership.format >= LogFormat::V5) else {
+            return;
+        };
+        let is_edge = self.batcher.is_some() || self.unbatcher.is_some();
+        if is_edge && self.acceptor.is_none() && self.replica.is_none() || cx.log.is_none() {
+            return;
+        }
+        if self.next_host_report.0 != cx.membership.epoch {
+            self.next_host_report = (cx.membership.epoch, cx.now);
+        }
+        let period = timeouts::DURABILITY_REPORT.period(cx.settings.patience);
+        if cx.every(&mut self.next_host_report.1, period) {
+            cx.tell_leaders(ToLeader::RunsOn(id));
+        }
+    }
+
     fn answer_roll_call(&mut self, leader: NodeId) {
         let mut status = Status::default();
         self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));
@@ -375,6 +400,7 @@ impl<R: ReplicaRole> Host<R> {
                 self.on_message(self.cx.me, envelope);
             }
             self.cx.take_wake();
+            self.report_host();
             let cx = &mut self.cx;
             self.gossip.say_hello(cx);
             self.discovery.poll(cx);

@@ -66,6 +66,8 @@ pub(super) struct Change {
 pub(super) enum Asker {
     Operator((ConnId, Tag)),
     Upgrade,
+    /// See [`places`](super::places).
+    Places,
     Healer(Repair),
 }
 
@@ -161,9 +163,11 @@ impl Change {
         if let Asker::Healer(repair) = &self.asker { Some(repair) } else { None }
     }
 
-    /// Whether another change may take its place: it is a repair, and has not yet paused the log.
+    /// Whether another change may take its place: it has not yet paused the log, and is a repair, or a
+    /// correction that waits for a quorum which the other change may bring.
     pub fn gives_way(&self) -> bool {
-        self.repair().is_some() && matches!(self.phase, Phase::Copying { .. })
+        let is_stuck = matches!(self.asker, Asker::Places) && self.unelectable_since.is_some();
+        (self.repair().is_some() || is_stuck) && matches!(self.phase, Phase::Copying { .. })
     }
 
     pub fn pauses_log(&self) -> bool {
@@ -423,7 +427,8 @@ impl Change {
             (Asker::Operator((conn, tag)), outcome) => {
                 cx.answer(conn, &Response::Done { tag, outcome })
             }
-            (Asker::Healer(_), Ok(())) => {}
+            (Asker::Healer(_) | Asker::Places, Ok(())) => {}
+            (Asker::Places, Err(why)) => tracing::warn!("the correction was not made: {why}"),
             (Asker::Healer(_), Err(why)) => tracing::warn!("healing: the attempt failed: {why}"),
             (Asker::Upgrade, Ok(())) => {
                 tracing::info!(to = %self.next.format, "raised the log's format")

@@ -10,6 +10,7 @@ mod full_log;
 mod healer;
 mod holes;
 mod office;
+mod places;
 mod reach;
 mod relay;
 mod term;
@@ -27,6 +28,7 @@ use self::change::{Asker, Change, Copied, Step};
 use self::healer::Healer;
 use self::holes::SlowBallots;
 use self::office::{Election, Motive};
+use self::places::Places;
 use self::reach::Reaches;
 pub(crate) use self::term::WINDOW_SLOTS;
 use self::term::{Ask, Term};
@@ -83,6 +85,7 @@ pub(crate) struct Leader {
     next_heartbeat: Time,
     change: Option<Change>,
     healer: Healer,
+    places: Places,
     draining: bool,
 }
 
@@ -115,6 +118,7 @@ impl Leader {
             next_heartbeat: cx.now,
             change: None,
             healer: Healer::default(),
+            places: Places::default(),
             draining: false,
         }
     }
@@ -179,6 +183,7 @@ impl Leader {
                     campaign.on_believed(from, ballot, cx);
                 }
             }
+            ToLeader::RunsOn(machine) => self.on_runs_on(from, machine, cx),
             ToLeader::Present(word) => self.healer.roll.on_answer(from, word),
             ToLeader::Enrolled { ballot } => {
                 self.on_voter_heard(from);
@@ -283,6 +288,7 @@ impl Leader {
         }
         self.healer.on_membership(&cx.membership);
         self.checkpoints.on_membership(&cx.membership);
+        self.places = Places::default();
         let was_in_office = self.is_in_office();
         (self.term, self.election, self.proxies) = (None, None, all_proxies(cx));
         self.chosen.clear();
@@ -318,6 +324,7 @@ impl Leader {
             self.lead_full_log(cx);
             self.active_proxies.poll(&self.proxies, &self.reaches, cx);
         }
+        self.correct_places(cx);
         self.heal(cx);
         self.poll_change(cx);
         self.give_out_slots(cx);

@@ -8,9 +8,14 @@
 //! Format 3 had no number, and state hashes cover its memberships' bytes, so those must stay as they
 //! were. They begin with the 0 or 1 of an `Option`, which no later format has for its number.
 //!
+//! Format 5 adds the aliases of hosts. Clients of format 4 must still read it, and would fail on a
+//! further field. So each alias is one more entry of `former_names`, as `ALIAS=HOST`. No node can have
+//! such a name.
+//!
 //! A membership of a later format than this release knows does not decode. So no node takes one up,
 //! votes for one, or runs the slots after one. Clients are the exception: see [`of_any_format`].
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::fmt;
 use std::sync::Arc;
@@ -39,9 +44,25 @@ impl Serialize for Membership {
 
         match to.is_human_readable() || self.format == LogFormat::V3 {
             true => Membership::serialize(self, to),
-            false => (Earlier(self), self.copies, &self.healing).serialize(to),
+            false => {
+                (Earlier(&with_aliases_as_names(self)), self.copies, &self.healing).serialize(to)
+            }
         }
     }
+}
+
+fn with_aliases_as_names(membership: &Membership) -> Cow<'_, Membership> {
+    let mut packed = Cow::Borrowed(membership);
+    for (alias, host) in &membership.aliases {
+        packed.to_mut().former_names.insert(format!("{alias}={host}"));
+    }
+    packed
+}
+
+fn take_aliases_from_names(Membership { former_names, aliases, .. }: &mut Membership) {
+    let pairs = former_names.iter().filter_map(|name| name.split_once('='));
+    aliases.extend(pairs.map(|(alias, host)| (alias.into(), host.into())));
+    former_names.retain(|name| !name.contains('='));
 }
 
 impl<'de> Deserialize<'de> for Membership {
@@ -104,7 +125,10 @@ impl<'de> Visitor<'de> for Fields {
                 return Err(A::Error::custom(format!("format {format} is unknown")));
             }
         };
-        let OtherFields(others) = next(&mut fields)?;
+        let OtherFields(mut others) = next(&mut fields)?;
+        if format >= LogFormat::V5 {
+            take_aliases_from_names(&mut others);
+        }
         let (copies, healing) =
             if format == LogFormat::V3 { Default::default() } else { next(&mut fields)? };
         Ok(Membership { format, log, copies, healing, ..others })
@@ -210,6 +234,17 @@ mod tests {
     fn logs_that_begin_in_different_formats_have_different_genesis_hashes() {
         let hash = |format| GenesisHash::of(&membership(format, None), Slot(0));
         assert_ne!(hash(LogFormat::V3), hash(LogFormat::V4));
+    }
+
+    #[test]
+    fn format_5_keeps_the_aliases_in_the_layout_of_format_4() {
+        let mut it = membership(LogFormat::V5, None);
+        it.former_names.insert("proxy-9".into());
+        let mut as_format_4 = Membership { format: LogFormat::V4, ..it.clone() };
+        it.aliases.insert("db1.example.com".into(), "db1".into());
+        as_format_4.former_names.insert("db1.example.com=db1".into());
+        assert_eq!(codec::encode(&it)[1..], codec::encode(&as_format_4)[1..]);
+        assert_eq!(codec::decode(&codec::encode(&it)), Ok(it));
     }
 
     #[test]

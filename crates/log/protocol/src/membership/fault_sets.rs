@@ -8,6 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv6Addr;
 
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::{Member, Membership, NodeId};
 
 /// A kind of thing that may be lost.
@@ -17,6 +20,17 @@ pub enum Domain {
     Node,
     Host,
     Zone,
+}
+
+/// Stands for a machine until it is next started, under whatever name it is called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HostId(u64);
+
+impl HostId {
+    /// `description` is any text that tells the machine from all others.
+    pub fn of(description: &str) -> HostId {
+        HostId(xxh3_64(description.as_bytes()))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,7 +70,8 @@ impl Membership {
     /// What all the names of the machine `host` have in common.
     pub fn machine_key(&self, host: &str) -> String {
         let key = host_key(host);
-        if key == "localhost" { "127.0.0.1".into() } else { key }
+        let key = if key == "localhost" { "127.0.0.1".into() } else { key };
+        self.aliases.get(&key).cloned().unwrap_or(key)
     }
 
     /// This reads every member, so a caller that asks many questions keeps the result.

@@ -289,6 +289,8 @@ pub enum ToLeader {
     Believed { ballot: Ballot },
     /// From any node that was sent [`Message::RollCall`].
     Present(Presence),
+    /// From a server, since format 5: the machine that it runs on.
+    RunsOn(crate::HostId),
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.

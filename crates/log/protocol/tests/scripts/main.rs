@@ -19,6 +19,7 @@ mod membership;
 mod missed_epochs;
 mod node_keys;
 mod over_budget;
+mod places;
 mod readdressing;
 mod reads;
 mod replaced;

@@ -62,6 +62,7 @@ fn membership(since: u64) -> Record {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        aliases: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

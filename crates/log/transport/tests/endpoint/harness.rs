@@ -168,6 +168,7 @@ pub fn membership_of(peer: NodeId, address: impl ToString) -> Membership {
         plain: false,
         settings: Default::default(),
         former_names: Default::default(),
+        aliases: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

@@ -53,6 +53,7 @@ fn membership(shards: u16) -> Membership {
         plain: false,
         settings: ClusterSettings { session_ttl_ms: SESSION_TTL_MS, ..ClusterSettings::default() },
         former_names: Default::default(),
+        aliases: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

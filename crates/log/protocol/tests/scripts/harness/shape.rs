@@ -85,6 +85,7 @@ impl Shape {
             plain: false,
             settings: Default::default(),
             former_names: Default::default(),
+            aliases: Default::default(),
             moved: Default::default(),
             copies: None,
             healing: Default::default(),

@@ -1,0 +1,72 @@
+//! The leader logs which hosts are one machine, and the zones that an operator has edited.
+
+use gridlog_protocol::{HostId, LogFormat, Membership, Readdressing, Slot};
+
+use crate::harness::{Cluster, MAJORITY, Shape};
+
+/// Each pair is a node and the machine that it runs on.
+fn run_on(c: &mut Cluster, machines: &[(&str, &str)]) {
+    machines.iter().for_each(|(node, machine)| c.host(node).host_id = Some(HostId::of(machine)));
+    c.run_ms(3000);
+}
+
+fn are_one_machine(c: &mut Cluster, [one, other]: [&str; 2]) -> bool {
+    let membership = &c.host("l1").cx.membership;
+    membership.machine_key(one) == membership.machine_key(other)
+}
+
+#[test]
+fn copies_under_two_names_of_one_machine_count_once() {
+    let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    run_on(&mut c, &[("r1", "x"), ("r2", "x"), ("r3", "y")]);
+    let durable = c.checkpoint("r1").min(c.checkpoint("r2"));
+    c.run_ms(25_000);
+    assert_eq!(c.acceptor("a1").trimmed, Slot(0));
+    c.checkpoint("r3");
+    c.run_ms(25_000);
+    assert!(c.acceptor("a1").trimmed >= durable);
+    assert_eq!(c.host("l1").cx.membership.epoch.0, 1);
+}
+
+#[test]
+fn an_alias_outlasts_a_reboot_and_ends_when_the_names_part() {
+    let mut c = Cluster::new(MAJORITY);
+    run_on(&mut c, &[("a1", "x"), ("r1", "x"), ("a2", "y")]);
+    c.crash("r1");
+    c.run_ms(3000);
+    run_on(&mut c, &[("a1", "x, rebooted")]);
+    assert!(are_one_machine(&mut c, ["a1", "r1"]));
+    c.start("r1");
+    run_on(&mut c, &[("r1", "z")]);
+    assert!(!are_one_machine(&mut c, ["a1", "r1"]));
+}
+
+#[test]
+fn a_cluster_on_one_machine_keeps_its_hosts_apart() {
+    let mut c = Cluster::new(MAJORITY);
+    run_on(&mut c, &[("a1", "x"), ("a2", "x"), ("a3", "x")]);
+    assert!(!are_one_machine(&mut c, ["a1", "a2"]));
+}
+
+#[test]
+fn no_node_names_its_machine_before_format_5() {
+    let mut c = Cluster::new(MAJORITY);
+    c.restart_all_with(|first| first.format = LogFormat::V4);
+    run_on(&mut c, &[("a1", "x"), ("a2", "x"), ("a3", "y")]);
+    assert!(c.sent("* > * RunsOn").is_empty());
+}
+
+#[test]
+fn a_zone_that_was_edited_in_the_file_is_logged_once() {
+    let mut c = Cluster::new(MAJORITY);
+    let (id, before) = (c.id("a1"), c.host("l1").cx.membership.clone());
+    let mut edited = Membership::clone(&before);
+    edited.nodes.get_mut(&id).unwrap().zone = "east".into();
+    c.host("l1").cx.readdressing = Readdressing::new(&before, &edited, [].into());
+    c.reconfigure(|_| {}).unwrap();
+    c.run_ms(1000);
+    assert_eq!(c.host("r1").cx.membership.nodes[&id].zone, "east");
+    c.reconfigure(|next| next.nodes.get_mut(&id).unwrap().zone.clear()).unwrap();
+    c.run_ms(1000);
+    assert_eq!(c.host("r1").cx.membership.nodes[&id].zone, "");
+}
