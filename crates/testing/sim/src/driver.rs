@@ -215,5 +215,6 @@ fn resolve(address: &str, directory: &Directory, env: &mut Env) -> NodeId {
         let members = if is_lost { present } else { first }.nodes.keys();
         return *members.choose(&mut env.rng).expect("a cluster has members");
     }
-    NodeId(address.parse().expect("an address is an ID"))
+    let id = address.rsplit_once(':').map_or(address, |(_, port)| port);
+    NodeId(id.parse().expect("an address ends with an ID"))
 }

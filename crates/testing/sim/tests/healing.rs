@@ -4,7 +4,7 @@ use std::thread;
 
 use gridlog_sim::{
     Simulation, run_seeds, simulate_dwindling_shard, simulate_healing, simulate_large_healing,
-    simulate_outage,
+    simulate_outage, simulate_shared_hosts,
 };
 
 const REPAIRS: [&str; 5] =
@@ -25,6 +25,11 @@ fn a_healer_that_suspects_falsely_in_a_storm_breaks_no_promise() {
 #[test]
 fn a_healer_breaks_no_promise_among_relays_and_home_replicas() {
     assert_passes_with_every_repair(simulate_large_healing, 100);
+}
+
+#[test]
+fn a_healer_crowds_no_host_where_nodes_share_them_and_some_lack_a_zone() {
+    assert_passes_with_every_repair(simulate_shared_hosts, 100);
 }
 
 #[test]

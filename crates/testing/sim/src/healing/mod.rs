@@ -4,6 +4,7 @@
 //! slow node for dead. [`outages`] judges whether the healer helps.
 
 mod outages;
+mod shared_hosts;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub use self::outages::{simulate_dwindling_shard, simulate_large_outage, simulate_outage};
+pub use self::shared_hosts::simulate_shared_hosts;
 use crate::agenda::Event;
 use crate::connections::endpoint;
 use crate::env::{Env, PATIENCE};

@@ -20,12 +20,20 @@ pub fn kind_of_repair(before: &Membership, made: &Membership) -> Option<&'static
     }
 }
 
-/// No column is put in fewer zones, except by the row that it loses, and a new row is in a new zone.
+/// No column is put on fewer hosts or in fewer zones, except by the row that it loses. A new row is on
+/// a new host, and in a new zone if the cluster has three.
 fn of_grid(before: &Membership, made: &Membership) -> Option<&'static str> {
-    let mut columns = before.grid.columns.iter().zip(&made.grid.columns);
-    let crowding = |column: &[NodeId]| column.len() - zones(column.iter().copied(), made).len();
+    let is_more_crowded = |place: Place| {
+        let crowding =
+            |column: &[NodeId]| column.len() - count(place, column.iter().copied(), made);
+        let mut columns = before.grid.columns.iter().zip(&made.grid.columns);
+        columns.any(|(old, new)| crowding(new) > crowding(old))
+    };
+    let has_three_zones = count(zone, made.nodes.keys().copied(), made) >= 3;
     match (before.grid.rows(), made.grid.rows()) {
-        _ if columns.any(|(old, new)| crowding(new) > crowding(old)) => None,
+        _ if is_more_crowded(host) => None,
+        (2, 3) if !has_three_zones => Some("healer_grew"),
+        _ if is_more_crowded(zone) => None,
         (3, 2) => Some("healer_shrank"),
         (2, 3) => Some("healer_grew"),
         (old, new) => (old == new).then_some("healer_passed_a_seat"),
@@ -45,17 +53,26 @@ fn of_replicas(before: &Membership, made: &Membership) -> Option<&'static str> {
         return is_allowed.then_some("healer_rebuilt");
     };
     let (_, new) = before.replacements().find(|&(old, new)| id == old || id == new)?;
-    let at_first = zones(before.replicas_of(shard).filter(|&it| it != new), before);
-    (zones(made.replicas_of(shard), made).len() >= at_first.len()).then_some("healer_removed")
+    let is_as_spread = |place: Place| {
+        let at_first = before.replicas_of(shard).filter(|&it| it != new);
+        count(place, made.replicas_of(shard), before) >= count(place, at_first, before)
+    };
+    (is_as_spread(host) && is_as_spread(zone)).then_some("healer_removed")
 }
 
-/// The zones that the nodes' hosts are in. A host without one counts as its own.
-fn zones(nodes: impl Iterator<Item = NodeId>, membership: &Membership) -> BTreeSet<&str> {
-    let zone_of = |node| {
-        let host = membership.nodes[&node].host();
-        let labelled =
-            membership.nodes.values().find(|it| it.host() == host && !it.zone.is_empty());
-        labelled.map_or(host, |it| &it.zone)
-    };
-    nodes.map(zone_of).collect()
+type Place = fn(NodeId, &Membership) -> &str;
+
+fn host(node: NodeId, membership: &Membership) -> &str {
+    membership.nodes[&node].host()
+}
+
+/// The zone of the node's host. A host without one counts as its own.
+fn zone(node: NodeId, membership: &Membership) -> &str {
+    let host = host(node, membership);
+    let labelled = membership.nodes.values().find(|it| it.host() == host && !it.zone.is_empty());
+    labelled.map_or(host, |it| &it.zone)
+}
+
+fn count(place: Place, nodes: impl Iterator<Item = NodeId>, membership: &Membership) -> usize {
+    BTreeSet::from_iter(nodes.map(|node| place(node, membership))).len()
 }
