@@ -22,7 +22,7 @@ use gridlog_protocol::log_format::{
 };
 use gridlog_protocol::wire::record::{CommandDecoder, Record};
 use gridlog_protocol::wire::value::Command;
-use gridlog_protocol::{PartitionId, StateMachine};
+use gridlog_protocol::{LogFormat, PartitionId, StateMachine};
 use serde::{Deserialize, Serialize};
 
 /// What one shard has admitted lately.
@@ -47,6 +47,8 @@ struct Account {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BulkCommand {
     account: PartitionId,
+    /// Before this format, its partition was its account. A slot is indexed before its format is known.
+    formerly: (LogFormat, PartitionId),
     offset: u32,
     growth_bytes: u64,
 }
@@ -62,9 +64,15 @@ impl BulkCommand {
         let growth_bytes = growth_bytes(placed.command.bytes, placed.command.width);
         (growth_bytes > BULK_BYTES).then(|| BulkCommand {
             account: (S::PARTS.costs.account_of)(placed.partition, placed.command.bytes),
+            formerly: (S::PARTS.costs.accounts_since, placed.partition),
             offset: placed.offset,
             growth_bytes,
         })
+    }
+
+    pub fn in_format(self, format: LogFormat) -> BulkCommand {
+        let (since, partition) = self.formerly;
+        if format < since { BulkCommand { account: partition, ..self } } else { self }
     }
 }
 

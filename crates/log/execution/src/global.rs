@@ -462,7 +462,8 @@ impl GlobalState {
         let Some(memory) = self.memory.get(&shard) else { return Vec::new() };
         let Some(limit_bytes) = memory.smallest_limit_bytes() else { return Vec::new() };
         let has_free_memory = |account| !memory.in_force().stops(account);
-        self.bulk.hold_back(commands, has_free_memory, self.clock.now_ms(), limit_bytes)
+        let commands = Vec::from_iter(commands.iter().map(|it| it.in_format(self.era.format())));
+        self.bulk.hold_back(&commands, has_free_memory, self.clock.now_ms(), limit_bytes)
     }
 
     /// Whether this command for a moving partition must come again. Every lane of every shard must
@@ -472,7 +473,8 @@ impl GlobalState {
         partition: PartitionId,
         command: &Command,
     ) -> bool {
-        let account = || (S::PARTS.costs.account_of)(partition, command.bytes);
+        let format = self.format();
+        let account = || S::PARTS.costs.account_in(format, partition, command.bytes);
         let holder = self.placement.shard_of(partition);
         if !is_bulk(command) || !self.has_free_memory(holder, partition, account) {
             return false;

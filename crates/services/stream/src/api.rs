@@ -202,11 +202,14 @@ impl<'a> Request<'a> {
     }
 }
 
-/// Whether a certificate for these volumes, or for all, covers a stream. A stream's volume is its
-/// name up to the first `/`.
+/// A stream's volume is its name up to the first `/`.
+pub(crate) fn volume_of(stream: &str) -> &str {
+    stream.split_once('/').map_or(stream, |(volume, _)| volume)
+}
+
+/// Whether a certificate for these volumes, or for all, covers a stream.
 pub fn covers(volumes: Option<&BTreeSet<String>>, stream: &str) -> bool {
-    let volume = stream.split_once('/').map_or(stream, |(volume, _)| volume);
-    volumes.is_none_or(|volumes| volumes.contains(volume))
+    volumes.is_none_or(|volumes| volumes.contains(volume_of(stream)))
 }
 
 /// The gate that a node puts a client's requests through. It also checks the route, since even a

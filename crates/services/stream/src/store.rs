@@ -4,12 +4,16 @@ use std::io;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use gridlog_machine::parts::{Costs, Labels, Parts};
-use gridlog_machine::{Growth, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, codec};
+use gridlog_machine::{
+    Growth, LogFormat, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, codec,
+};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::api::{Answer, Info, MAX_PAGE_BYTES, Op, Rejection, Request, Retention, WhenFull};
+use crate::api::{
+    Answer, Info, MAX_PAGE_BYTES, Op, Rejection, Request, Retention, WhenFull, volume_of,
+};
 use crate::batch;
 use crate::records::{Mark, Records};
 
@@ -30,7 +34,7 @@ pub struct Store {
     streams: RedBlackTreeMapSync<String, Stream>,
     /// Sums over the streams.
     digest: u64,
-    size_bytes: u64,
+    bytes_by_account: Vec<(PartitionId, u64)>,
 }
 
 #[derive(Clone)]
@@ -57,7 +61,7 @@ impl StateMachine for Store {
     const PARTS: Parts<Self> = Parts::NONE.with_costs().with_labels();
 
     fn new(partition: PartitionId) -> Store {
-        Store { partition, streams: Default::default(), digest: 0, size_bytes: 0 }
+        Store { partition, streams: Default::default(), digest: 0, bytes_by_account: Vec::new() }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
@@ -76,7 +80,7 @@ impl StateMachine for Store {
     }
 
     fn size_bytes(&self) -> u64 {
-        self.size_bytes
+        self.bytes_by_account.iter().map(|&(_, bytes)| bytes).sum()
     }
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
@@ -134,9 +138,24 @@ impl StateMachine for Store {
 }
 
 impl Costs for Store {
+    const ACCOUNTS_SINCE: LogFormat = LogFormat::V5;
+
     fn lookups(_query: &[u8]) -> usize {
         LOOKUPS_IN_A_READ
     }
+
+    fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
+        Request::parse(command).map_or(here, |request| account(request.stream))
+    }
+
+    fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
+        self.bytes_by_account.iter().copied().filter(|&(it, _)| it != self.partition).collect()
+    }
+}
+
+/// All the streams of a volume run out of memory as one, or a tenant could pass for many small ones.
+fn account(stream: &str) -> PartitionId {
+    PartitionId::of(volume_of(stream).as_bytes())
 }
 
 impl Labels for Store {
@@ -215,7 +234,7 @@ impl Store {
             let stream =
                 Stream { name_hash, retention: Retention::DEFAULT, records, is_deleted: false };
             self.digest = self.digest.wrapping_add(stream.digest());
-            self.size_bytes +=
+            *self.bytes_of_account(name) +=
                 STREAM_OVERHEAD_BYTES + name.len() as u64 + stream.records.size_bytes();
             self.streams.insert_mut(name.into(), stream);
         }
@@ -227,8 +246,19 @@ impl Store {
             stream.records.trim_to_fit(stream.retention.max_bytes);
         }
         self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(stream.digest());
-        self.size_bytes = self.size_bytes - old_bytes + stream.records.size_bytes();
-        stream.info()
+        let (new_bytes, info) = (stream.records.size_bytes(), stream.info());
+        let bytes = self.bytes_of_account(name);
+        *bytes = *bytes - old_bytes + new_bytes;
+        info
+    }
+
+    fn bytes_of_account(&mut self, stream: &str) -> &mut u64 {
+        let (account, all) = (account(stream), &mut self.bytes_by_account);
+        let index = all.binary_search_by_key(&account, |&(it, _)| it).unwrap_or_else(|index| {
+            all.insert(index, (account, 0));
+            index
+        });
+        &mut all[index].1
     }
 
     fn answer(&self, request: Request<'_>, result: &mut Vec<u8>) -> Result<(), Rejection> {

@@ -321,3 +321,20 @@ fn nothing_that_is_stored_changes_without_a_new_version() {
     let found = (Store::VERSION, store.digest(), xxhash_rust::xxh3::xxh3_64(&stored));
     assert_eq!(found, (1, 15_088_412_208_678_859_628, 10_045_329_385_079_433_141));
 }
+
+#[test]
+fn from_format_5_all_the_streams_of_a_volume_are_one_account() {
+    use gridlog_machine::LogFormat;
+
+    let (costs, account) = (Store::PARTS.costs, PartitionId::of(b"acme"));
+    for stream in ["acme/0", "acme/jobs/1"] {
+        let request = Request { stream, op: Op::Retain { max_bytes: None, when_full: None } };
+        let (here, command) = (request.partition(), codec::encode(&request));
+        let mut store = Store::new(here);
+        store.apply(Moment::new(Position(1), 0), &command, &mut Vec::new());
+        assert_eq!(costs.account_in(LogFormat::V5, here, &command), account);
+        assert_eq!(costs.other_accounts_in(LogFormat::V5, &store), [(account, store.size_bytes())]);
+        assert_eq!(costs.account_in(LogFormat::V4, here, &command), here);
+        assert_eq!(costs.other_accounts_in(LogFormat::V4, &store), []);
+    }
+}

@@ -100,6 +100,8 @@ pub struct Lane<S> {
     pub(crate) feed_page_cost: Cost,
     /// How much has been recorded for the change feed since it was last trimmed.
     pub(crate) untrimmed_bytes: u64,
+    /// How much of the change feed that trim left. Before the first, a load may have brought any amount.
+    pub(crate) kept_feed_bytes: u64,
     /// A cached bitmap of the partitions that this lane owns, with the epoch that it is valid for.
     /// It is built when a watcher needs it, and cleared when a partition changes lanes.
     pub(crate) partition_map: (Option<Epoch>, Vec<u8>),
@@ -133,6 +135,7 @@ impl<S: StateMachine> Lane<S> {
             feed_bytes: DEFAULT_FEED_BYTES,
             feed_page_cost: DEFAULT_FEED_PAGE_COST,
             untrimmed_bytes: 0,
+            kept_feed_bytes: u64::MAX,
             partition_map: Default::default(),
             held_back_votes: Vec::new(),
             votes_on_behalf: BTreeMap::new(),
@@ -179,7 +182,8 @@ impl<S: StateMachine> Lane<S> {
             usage.state_bytes += bytes + partition.upkeep().map_or(0, |(_, bytes)| bytes);
             // A partition that is moving here takes memory already, so this shard may stop it too.
             if self.sees(id) {
-                let others = (S::PARTS.costs.bytes_of_other_accounts)(&partition.machine);
+                let others =
+                    S::PARTS.costs.other_accounts_in(self.global.format(), &partition.machine);
                 let others_bytes = others.iter().map(|&(_, bytes)| bytes).sum();
                 usage.accounts.push((id, bytes.saturating_sub(others_bytes)));
                 usage.accounts.extend(others);

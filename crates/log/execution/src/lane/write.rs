@@ -236,7 +236,7 @@ impl<S: StateMachine> Lane<S> {
         if width == 0 {
             return Err(Refusal::Invalid);
         }
-        let account = || (S::PARTS.costs.account_of)(partition, command.bytes);
+        let account = || S::PARTS.costs.account_in(self.global.format(), partition, command.bytes);
         let at = self.global.moment(holder, partition, account, position, width);
         let floor = self.global.sessions.judge_for::<S>(command, home, at.log_ms)?;
         let (slot, watched) = (self.global.slot(), !self.global.watches.is_empty());

@@ -220,8 +220,8 @@ impl Queued {
         let transaction = (self.position(), self.arrival.client, caller);
         let record =
             Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, charge);
-        let account =
-            || (S::PARTS.costs.account_of)(self.participants[usize::from(self.own)], &self.command);
+        let here = self.participants[usize::from(self.own)];
+        let account = || S::PARTS.costs.account_in(self.arrival.at.format, here, &self.command);
         record.with_payload((S::PARTS.costs.payload_of)(vote), account, cast_ms)
     }
 

@@ -1,11 +1,15 @@
 //! The part that tells the log what requests cost, and whose memory is whose.
 
 use super::Parts;
-use crate::{PartitionId, Payload, StateMachine};
+use crate::{LogFormat, PartitionId, Payload, StateMachine};
 
 /// Describes work and memory that the size of a request does not show, so that the log can charge
 /// for them. Without this part, a request costs what its bytes cost, and each partition is an account.
 pub trait Costs: StateMachine {
+    /// Before this format, each partition is an account, whatever [`account_of`](Self::account_of) says.
+    /// Accounts decide results, so a machine that gains them must leave those of an existing log alone.
+    const ACCOUNTS_SINCE: LogFormat = LogFormat(0);
+
     /// At most how many lookups in memory it takes to answer a query. The sender is charged for
     /// those, and for the bytes of the query and of its answer. Called for every query.
     fn lookups(_query: &[u8]) -> usize {
@@ -53,6 +57,7 @@ pub struct CostCalls<S> {
     pub extra_work: fn(&[u8]) -> usize,
     pub extra_footprint: fn(&[u8]) -> usize,
     pub payload_of: fn(&[u8]) -> Payload,
+    pub accounts_since: LogFormat,
     pub account_of: fn(PartitionId, &[u8]) -> PartitionId,
     pub bytes_of_other_accounts: fn(&S) -> Vec<(PartitionId, u64)>,
 }
@@ -63,9 +68,24 @@ impl<S: StateMachine> CostCalls<S> {
         extra_work: |_| 0,
         extra_footprint: |_| 0,
         payload_of: |_| Payload::default(),
+        accounts_since: LogFormat(0),
         account_of: |here, _| here,
         bytes_of_other_accounts: |_| Vec::new(),
     };
+
+    /// The account of a command that was logged in `format`.
+    pub fn account_in(&self, format: LogFormat, here: PartitionId, command: &[u8]) -> PartitionId {
+        if format < self.accounts_since { here } else { (self.account_of)(here, command) }
+    }
+
+    /// The bytes that `machine` holds for other accounts, while the log is in `format`.
+    pub fn other_accounts_in(&self, format: LogFormat, machine: &S) -> Vec<(PartitionId, u64)> {
+        if format < self.accounts_since {
+            Vec::new()
+        } else {
+            (self.bytes_of_other_accounts)(machine)
+        }
+    }
 }
 
 impl<S: Costs> Parts<S> {
@@ -76,6 +96,7 @@ impl<S: Costs> Parts<S> {
             extra_work: S::extra_work,
             extra_footprint: S::extra_footprint,
             payload_of: S::payload_of,
+            accounts_since: S::ACCOUNTS_SINCE,
             account_of: S::account_of,
             bytes_of_other_accounts: S::bytes_of_other_accounts,
         };
