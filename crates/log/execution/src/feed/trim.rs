@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
+use gridlog_protocol::memory::Restriction;
 use gridlog_protocol::{PartitionId, StateMachine};
 
 use crate::lane::Lane;
@@ -11,6 +12,9 @@ use crate::lane::Lane;
 /// every partition, so there is a least step too.
 const TRIMS_PER_LIMIT: u64 = 4;
 const LEAST_TRIM_STEP_BYTES: u64 = 256 << 10;
+/// On a full shard, the feed grows only up to this fraction of the memory limit. That is about a
+/// quarter of what a lone volume leaves to the others.
+const FULL_SHARD_DIVISOR: u64 = 64;
 
 impl<S: StateMachine> Lane<S> {
     /// Sets how much memory the whole replica gives to recorded changes.
@@ -21,7 +25,7 @@ impl<S: StateMachine> Lane<S> {
     /// Trims early after a burst of changes, which could otherwise pass the limit many times over.
     pub(crate) fn bound_feed(&mut self, recorded_bytes: u64) {
         self.untrimmed_bytes += recorded_bytes;
-        let step = || self.feed_bytes / self.config.count as u64 / TRIMS_PER_LIMIT;
+        let step = || self.feed_limit_bytes() / TRIMS_PER_LIMIT;
         if self.untrimmed_bytes >= LEAST_TRIM_STEP_BYTES && self.untrimmed_bytes >= step() {
             self.trim_feed();
         }
@@ -43,9 +47,10 @@ impl<S: StateMachine> Lane<S> {
                 oldest.push(Reverse((position, index, topic)));
             }
         }
-        let limit = self.feed_bytes / self.config.count as u64;
+        let limit = self.feed_limit_bytes();
         let reserved = limit / 2 / by_topic.len().max(1) as u64;
         let mut bytes: u64 = by_topic.values().sum();
+        let has_overflowed = bytes > limit;
         while bytes > limit
             && let Some(Reverse((_, index, topic))) = oldest.pop()
             && let Some(topic_bytes) = by_topic.get_mut(&topic)
@@ -60,6 +65,20 @@ impl<S: StateMachine> Lane<S> {
             (bytes, *topic_bytes) = (bytes - freed, *topic_bytes - freed);
             oldest.extend(changes.oldest().map(|position| Reverse((position, index, topic))));
         }
+        self.kept_feed_bytes = if has_overflowed { limit } else { bytes };
+    }
+
+    /// This lane's part of the feed. A stopped volume can still be overwritten, so while the shard
+    /// stops any account, the feed keeps its size and does not take the memory that is left.
+    fn feed_limit_bytes(&self) -> u64 {
+        let lanes = self.config.count as u64;
+        let memory = self.global.memory(self.config.shard);
+        let full = memory.filter(|it| *it.in_force() != Restriction::None);
+        let most = match full.and_then(|it| it.smallest_limit_bytes()) {
+            Some(limit_bytes) => self.kept_feed_bytes.max(limit_bytes / FULL_SHARD_DIVISOR / lanes),
+            None => u64::MAX,
+        };
+        most.min(self.feed_bytes / lanes)
     }
 
     fn drop_unwatched_changes(&mut self) {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use gridlog_execution::measurement::ClientMemory;
+use gridlog_execution::measurement::{ClientMemory, Measurement};
 use gridlog_protocol::wire::status::TenantUsage;
 use gridlog_protocol::wire::value::{Batch, Broadcast};
 use gridlog_protocol::{Context, Note, Time, client_memory, codec};
@@ -22,14 +22,18 @@ pub(crate) struct TenantMemory {
 }
 
 impl TenantMemory {
-    pub fn on_measured(&mut self, memory: &ClientMemory, cx: &Context) {
-        let ClientMemory { holdings, sessions: table, .. } = memory;
+    /// `limit_bytes` is the limit that the shard goes by.
+    pub fn on_measured(&mut self, measurement: &Measurement, limit_bytes: u64) {
+        let ClientMemory { holdings, sessions: table, .. } = &*measurement.clients;
+        let result_bytes = holdings.iter().map(|&(_, bytes)| bytes).sum();
+        let other_bytes = measurement.usage.state_bytes.saturating_sub(result_bytes);
+        let pool_bytes = client_memory::results_pool_bytes(limit_bytes, other_bytes);
         self.usage = TenantUsage {
             sessions: table.open,
             session_capacity: table.capacity,
             sessions_refused: table.refused,
-            result_bytes: holdings.iter().map(|&(_, bytes)| bytes).sum(),
-            over_budget: client_memory::over_budget(holdings, cx.settings.state_limit_bytes),
+            result_bytes,
+            over_budget: client_memory::over_budget(holdings, pool_bytes),
         };
     }
 

@@ -227,7 +227,7 @@ impl Replica {
         self.load.loads.lanes = measurement.clients.lanes as u32;
         self.load.loads.cores = cx.settings.cores.min(measurement.clients.lanes as f32);
         let is_whole = self.is_sound() && self.has_caught_up() && !self.pending_imports.is_lacking;
-        self.tenants.on_measured(&measurement.clients, cx);
+        self.tenants.on_measured(measurement, self.shard_limit_bytes);
         if is_whole {
             self.tenants.report_capacity(&measurement.clients, cx);
         }
