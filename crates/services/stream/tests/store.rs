@@ -331,7 +331,7 @@ fn from_format_5_all_the_streams_of_a_volume_are_one_account() {
         let request = Request { stream, op: Op::Retain { max_bytes: None, when_full: None } };
         let (here, command) = (request.partition(), codec::encode(&request));
         let mut store = Store::new(here);
-        store.apply(Moment::new(Position(1), 0), &command, &mut Vec::new());
+        store.apply(AT, &command, &mut Vec::new());
         assert_eq!(costs.account_in(LogFormat::V5, here, &command), account);
         assert_eq!(costs.other_accounts_in(LogFormat::V5, &store), [(account, store.size_bytes())]);
         assert_eq!(costs.account_in(LogFormat::V4, here, &command), here);
