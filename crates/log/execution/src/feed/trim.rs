@@ -15,6 +15,8 @@ const LEAST_TRIM_STEP_BYTES: u64 = 256 << 10;
 /// On a full shard, the feed grows only up to this fraction of the memory limit. That is about a
 /// quarter of what a lone volume leaves to the others.
 const FULL_SHARD_DIVISOR: u64 = 64;
+/// With less, a watcher that keeps up could be told that its changes are gone.
+const LEAST_FULL_SHARD_BYTES: u64 = 256 << 10;
 
 impl<S: StateMachine> Lane<S> {
     /// Sets how much memory the whole replica gives to recorded changes.
@@ -75,7 +77,10 @@ impl<S: StateMachine> Lane<S> {
         let memory = self.global.memory(self.config.shard);
         let full = memory.filter(|it| *it.in_force() != Restriction::None);
         let most = match full.and_then(|it| it.smallest_limit_bytes()) {
-            Some(limit_bytes) => self.kept_feed_bytes.max(limit_bytes / FULL_SHARD_DIVISOR / lanes),
+            Some(limit_bytes) => {
+                let share = LEAST_FULL_SHARD_BYTES.max(limit_bytes / FULL_SHARD_DIVISOR);
+                self.kept_feed_bytes.max(share / lanes)
+            }
             None => u64::MAX,
         };
         most.min(self.feed_bytes / lanes)

@@ -160,16 +160,16 @@ fn the_oldest_changes_give_way_and_a_watcher_of_them_is_told() {
 
 #[test]
 fn on_a_full_shard_the_feed_keeps_its_size_and_grows_only_to_a_small_share() {
-    for writes_before in [1, 4000] {
+    for writes_before in [1, 30_000] {
         let (mut cluster, client) = watched(1, 1, Scope::All);
         (1..=writes_before).for_each(|seq| write(&mut cluster, client, seq, one(1)));
         cluster.tick(500);
-        let expected = cluster.lanes[0].size_bytes().max(16 << 10);
-        let (shard, limit_bytes, restriction) = (ShardId(0), 1 << 20, Restriction::All);
+        let expected = cluster.lanes[0].size_bytes().max(256 << 10);
+        let (shard, limit_bytes, restriction) = (ShardId(0), 16 << 20, Restriction::All);
         let (replica, measured_ms) = (replica_of(shard), cluster.lanes[0].global().log_ms());
         let report = MemoryReport { shard, replica, measured_ms, limit_bytes, restriction };
         cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
-        (1..=8000).for_each(|seq| write(&mut cluster, client, writes_before + seq, one(1)));
+        (1..=40_000).for_each(|seq| write(&mut cluster, client, writes_before + seq, one(1)));
         cluster.tick(500);
         let size = cluster.lanes[0].size_bytes();
         assert!((expected / 2..expected + 1024).contains(&size), "{size} of {expected}");

@@ -9,8 +9,8 @@
 //! were. They begin with the 0 or 1 of an `Option`, which no later format has for its number.
 //!
 //! Format 5 adds the aliases of hosts. Clients of format 4 must still read it, and would fail on a
-//! further field. So each alias is one more entry of `former_names`, as `ALIAS=HOST`. No node can have
-//! such a name.
+//! further field. So each alias is one more entry of `former_names`, as `ALIAS=HOST`. No command or file
+//! gives a node such a name.
 //!
 //! A membership of a later format than this release knows does not decode. So no node takes one up,
 //! votes for one, or runs the slots after one. Clients are the exception: see [`of_any_format`].

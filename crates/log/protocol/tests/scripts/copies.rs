@@ -138,6 +138,8 @@ fn an_acceptor_that_votes_again_during_the_last_roll_call_keeps_its_seat() {
         c.start("a3");
         let is_shrunk = |c: &mut Cluster| c.host("l1").cx.membership.is_shrunk();
         c.run_until("it votes or is unseated", |c| is_shrunk(c) || c.is_voter("a3"));
+        // An entry that has been proposed by now cannot be withdrawn, and is soon chosen.
+        c.run_ms(20);
         let (was_shrunk, epoch) = (is_shrunk(&mut c), c.host("l1").cx.membership.epoch);
         c.run_ms(3000);
         assert!(was_shrunk || c.host("l1").cx.membership.epoch == epoch, "after {away_ms} ms");
