@@ -40,6 +40,11 @@ pub enum Kind {
     /// Opens the session under which the writes are numbered. No caller waits for it.
     OpenOwnSession,
     CloseSession(ClientId),
+    /// Closes `client`, and then each other unsettled session up to `last`.
+    Settle {
+        client: ClientId,
+        last: ClientId,
+    },
 }
 
 /// A [`Route`] in the little room that a [`Pending`] has for it.
@@ -120,7 +125,8 @@ impl Kind {
 
 impl Window {
     pub fn new(capacity: usize) -> Window {
-        let place_bits = capacity.next_power_of_two().trailing_zeros() as u8;
+        // No process holds more requests than this, and a tag needs its other half to count attempts.
+        let place_bits = capacity.min(u32::MAX as usize).next_power_of_two().trailing_zeros() as u8;
         let (places, vacancies, shelf) = Default::default();
         Window { places, vacancies, shelf, place_bits }
     }
@@ -218,7 +224,9 @@ impl Window {
             }
             Kind::OpenSession | Kind::OpenOwnSession => Request::OpenProvisionalSession { tag },
             Kind::ConfirmSession(it) => Request::ConfirmSession { tag, client: it.client },
-            Kind::CloseSession(client) => Request::CloseSession { tag, client },
+            Kind::CloseSession(client) | Kind::Settle { client, .. } => {
+                Request::CloseSession { tag, client }
+            }
         }
     }
 
@@ -334,6 +342,12 @@ impl Pending {
         matches!(self.kind, Kind::Write { .. } | Kind::CloseSession(_)) && self.doubts != 0
     }
 
+    /// The session of a write that the library has numbered, if the write is in doubt.
+    pub fn session_in_doubt(&self) -> Option<ClientId> {
+        let Kind::Write { number: Some(number), .. } = self.kind else { return None };
+        (number.is_own && self.is_in_doubt()).then_some(number.identity.client)
+    }
+
     /// Whether a refusal for load may not end it. A retry could still fetch the answer to an attempt
     /// that got through, and nobody else would open the session.
     pub fn must_persist(&self) -> bool {
@@ -349,6 +363,13 @@ impl Pending {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_largest_window_keeps_its_requests_apart() {
+        let mut window = Window::new(usize::MAX);
+        let tags = [1, 2, 3].map(|token| window.insert(Kind::OpenSession, b"", token));
+        assert_eq!(tags.map(|tag| window.get(tag).unwrap().token), [1, 2, 3]);
+    }
 
     #[test]
     fn one_unanswered_attempt_leaves_a_write_in_doubt_however_many_others_are_refused() {
