@@ -349,7 +349,7 @@ impl ReplicaRole for Replica {
         self.report_to_peers(self.durable(), cx);
         let period = DURABILITY_REPORT.period(cx.settings.patience);
         if cx.every(&mut self.next_report, period) {
-            let (durable, dispute) = (self.durable(), self.dispute());
+            let (durable, dispute) = (self.durable(), self.dispute(cx));
             cx.tell_leaders(ToLeader::Checkpointed { durable, dispute });
         }
     }
@@ -535,9 +535,13 @@ impl Replica {
         }
     }
 
-    fn dispute(&self) -> Option<Dispute> {
-        let opponent = self.state_hashes.opponent()?;
-        Some(Dispute { opponent, durable: self.recoverable() })
+    /// An outvoted replica names itself, since the removal of no peer would decide in its favour.
+    fn dispute(&self, cx: &Context) -> Option<Dispute> {
+        match self.state_hashes.opponent() {
+            Some(opponent) => Some(Dispute { opponent, durable: self.recoverable() }),
+            None if self.state_hashes.is_sound() => None,
+            None => Some(Dispute { opponent: cx.me, durable: Slot::default() }),
+        }
     }
 
     pub(crate) fn is_loading(&self) -> bool {

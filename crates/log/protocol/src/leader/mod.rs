@@ -272,6 +272,7 @@ impl Leader {
             holds_shard: &holds_shard,
             wins_dispute: &wins_dispute,
             is_settled: &is_settled,
+            has_diverged: &|node| self.checkpoints.has_diverged(node),
         };
         vet::vet(&cx.membership, next, &health)
     }

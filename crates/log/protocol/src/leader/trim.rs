@@ -95,6 +95,11 @@ impl Checkpoints {
         disputes.any(|it| it.opponent == replica)
     }
 
+    /// Whether the replica's last report, however old, was that its state differs from a peer's.
+    pub fn has_diverged(&self, replica: NodeId) -> bool {
+        self.reports.get(&replica).is_some_and(|report| report.dispute.is_some())
+    }
+
     fn recent(&self, replica: NodeId, cx: &Context) -> Option<&Report> {
         let lifetime = DURABILITY_REPORT.lifetime(cx.settings.patience);
         self.reports.get(&replica).filter(|report| cx.now.since(report.at) < lifetime)

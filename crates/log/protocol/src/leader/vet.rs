@@ -12,6 +12,7 @@ pub(super) struct Health<'a> {
     pub wins_dispute: &'a dyn Fn(NodeId) -> bool,
     /// Whether a replica is up, with a checkpoint of this epoch. That includes all that it follows.
     pub is_settled: &'a dyn Fn(NodeId) -> bool,
+    pub has_diverged: &'a dyn Fn(NodeId) -> bool,
 }
 
 /// For each shard that loses a replica, stops being vacant or is promised more copies, how many
@@ -33,6 +34,7 @@ pub(super) fn vet(now: &Membership, next: &Membership, health: &Health) -> Resul
     }
     seats(now, next)?;
     placement(now, next, health)?;
+    sources(now, next, health)?;
     for role in [Role::Leader, Role::Proxy] {
         if !next.with_role(role).any(|node| (health.is_up)(node, role)) {
             return Err(format!("no running {role} would be left; add and start another first"));
@@ -116,6 +118,24 @@ fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(),
         }
         if let Some(place) = rules[&shard].lacks_copy_outside(health.is_settled) {
             return Err(format!("shard {shard} has saved what is moving only in {place}"));
+        }
+    }
+    Ok(())
+}
+
+/// Nothing is moved off a shard whose replicas differ. The new shard would copy the majority, and a
+/// replica that is outvoted and right would drop the only right copy.
+fn sources(now: &Membership, next: &Membership, health: &Health) -> Result<(), String> {
+    let (before, after) = (&now.placement, &next.placement);
+    for node in now.with_role(Role::Replica).filter(|&it| (health.has_diverged)(it)) {
+        let Some(shard) = now.nodes[&node].shard.filter(|_| before != after) else { continue };
+        let kept = after.finished().map.held_by(shard);
+        if before.map.held_by(shard).union(&kept) != kept {
+            return Err(format!(
+                "{} differs from its peers, so nothing is moved off shard {shard}; first follow 'If \
+                 replicas differ' in docs/operating.md",
+                now.name_of(node)
+            ));
         }
     }
     Ok(())

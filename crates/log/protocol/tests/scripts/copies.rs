@@ -145,3 +145,19 @@ fn an_acceptor_that_votes_again_during_the_last_roll_call_keeps_its_seat() {
         assert!(was_shrunk || c.host("l1").cx.membership.epoch == epoch, "after {away_ms} ms");
     }
 }
+
+#[test]
+fn a_move_off_a_shard_with_an_outvoted_replica_is_neither_begun_nor_finished() {
+    let mut c = Cluster::new(Shape { shards: 2, replicas: 3, ..MAJORITY });
+    ["r1", "r2", "r3"].into_iter().for_each(|replica| c.save_at_once(replica));
+    let begin = |next: &mut Membership| next.placement.target = Some(Placement::even(1).map);
+    c.reconfigure(begin).unwrap();
+    c.host("r4").on_replica(Event::Verdict(Verdict::Outvoted(Slot(1))));
+    c.run_ms(2000);
+    let finished = c.reconfigure(|next| next.placement = next.placement.finished());
+    assert!(finished.unwrap_err().starts_with("r4 differs"));
+    c.reconfigure(|next| next.placement.target = None).unwrap();
+    c.crash("r4");
+    c.run_ms(5000);
+    assert!(c.reconfigure(begin).unwrap_err().starts_with("r4 differs"));
+}
