@@ -158,8 +158,8 @@ impl Operator {
                 Step::Propose(next) => *next,
             };
             self.check_redundancy(&present, &next).map_err(|weakening| {
-                match self.outage(&survey, &next) {
-                    Some(what) => anyhow!("no running {what} would be left, and {weakening}"),
+                match role_left_idle(&survey, &next) {
+                    Some(role) => anyhow!("no running {role} would be left, and {weakening}"),
                     None => weakening,
                 }
             })?;
@@ -376,6 +376,13 @@ fn in_zone_of_host(mut member: Member, of: &Membership) -> anyhow::Result<Member
         None => {}
     }
     Ok(member)
+}
+
+/// A role of which `next` has no node that is up. That is worse news than any weakening.
+fn role_left_idle(survey: &Survey, next: &Membership) -> Option<Role> {
+    let is_up = |node| survey.nodes.get(&node).is_some_and(|it| it.status.is_ok());
+    let roles = [Role::Leader, Role::Proxy, Role::Batcher, Role::Unbatcher];
+    roles.into_iter().find(|&role| !next.servers_with_role(role).any(is_up))
 }
 
 /// Explains a refusal that may be due to a host without a zone.
