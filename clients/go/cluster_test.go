@@ -71,8 +71,12 @@ func (c *cluster) config() string {
 }
 
 func (c *cluster) client(options ...grpc.DialOption) *gridlog.Client {
+	return c.clientAs("shop", options...)
+}
+
+func (c *cluster) clientAs(holder string, options ...grpc.DialOption) *gridlog.Client {
 	certs := filepath.Join(c.dir, "certs")
-	security := must(gridlog.LoadTLS(filepath.Join(certs, "ca.pem"), filepath.Join(certs, "shop.pem")))(c.t)
+	security := must(gridlog.LoadTLS(filepath.Join(certs, "ca.pem"), filepath.Join(certs, holder+".pem")))(c.t)
 	return c.clientWith(gridlog.Config{Gateways: c.addresses, TLS: security, Timeout: long, DialOptions: options})
 }
 

@@ -12,9 +12,10 @@ import (
 
 func TestADeadFileComesAgainUntilItHasBeenErased(t *testing.T) {
 	ctx, cluster := t.Context(), start(t)
-	files := cluster.client()
+	cluster.run("certs", "client", "collector", "--all-volumes")
+	files := cluster.clientAs("collector")
 	if err := files.StopCollecting(ctx, "/acme"); !errors.Is(err, gridlog.ErrDenied) {
-		t.Fatalf("a tenant that stops the collection got %v", err)
+		t.Fatalf("a collector that stops the collection got %v", err)
 	}
 	cluster.run("collect", "on", "/acme")
 	id := must(files.Create(ctx, "/acme/f", gridlog.Attrs{}))(t)
