@@ -12,5 +12,4 @@ as a repeat. The budget could not simply go, since changes of quotas are part of
 
 **Test.** `each_delete_of_a_volume_is_recorded_however_many_other_orders_came_before`.
 
-**Cost.** An administrator who deletes volumes without end now grows `audit.jsonl` without end. A write that a client sends twice is
-recorded twice.
+**Cost.** An administrator who deletes volumes without end now grows `audit.jsonl` without end. A write that reaches two batchers is recorded by both.

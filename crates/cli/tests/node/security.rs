@@ -223,11 +223,10 @@ fn revoke_withdraws_the_holder_that_was_meant_or_fails() {
     std::fs::rename(certs.join("depot-2027.pem"), certs.join("depot.pem")).unwrap();
 
     let whole = certs.join("shop").display().to_string();
-    for typed in ["./shop", "./shop --force", "certs/shop.pem --force", &whole] {
+    for typed in ["./shop", "./shop --force", "certs/shop --force", "shop.pem --force", &whole] {
         site.refuses(&format!("certs revoke {typed}"), "give `shop`");
     }
     site.refuses("certs revoke depot", "give `depot-2027`");
-    site.refuses("certs revoke shop.pem", "check the name");
     site.run("certs revoke depot-2027");
     assert_eq!(gridlog_client::tls::revoked_in(&certs).unwrap(), ["depot-2027".into()].into());
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
 use crate::wire::frontend::{Admin, Response};
-use crate::{ConnId, Context, Membership, Principal, Setting, Tag};
+use crate::{ClientId, ConnId, Context, Membership, Principal, Seq, Setting, Tag};
 
 /// How many records a node keeps at hand. Its file has them all.
 pub const RECENT_RECORDS: usize = 1000;
@@ -24,6 +24,7 @@ const HOUR_MS: u64 = 3_600_000;
 const LONGEST_DETAIL_BYTES: usize = 1000;
 /// A backup asks many questions on one connection, and only the first is recorded.
 const REMEMBERED_COPIERS: usize = 64;
+const REMEMBERED_WRITES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditRecord {
@@ -37,6 +38,9 @@ pub struct AuditRecord {
     pub outcome: String,
 }
 
+/// Who has sent a write, under which number, and what it does.
+type WriteId = (Principal, ClientId, Seq, String);
+
 #[derive(Default)]
 pub struct AuditTrail {
     /// Records for the driver to take. It fills in the name, saves them and adds them to `recent`.
@@ -47,6 +51,8 @@ pub struct AuditTrail {
     pub labels: Option<LabelCalls>,
     /// An hour since 1970, and how many writes have been recorded in it.
     writes: (u64, u32),
+    /// The latest writes, so that a client's resends are not recorded again.
+    latest_writes: VecDeque<WriteId>,
 }
 
 impl AuditRecord {
@@ -63,6 +69,16 @@ impl AuditRecord {
 }
 
 impl AuditTrail {
+    #[cold]
+    fn is_resend(&mut self, write: WriteId) -> bool {
+        let is_known = self.latest_writes.contains(&write);
+        if !is_known {
+            self.latest_writes.truncate(REMEMBERED_WRITES - 1);
+            self.latest_writes.push_front(write);
+        }
+        is_known
+    }
+
     #[cold]
     fn add_write(&mut self, by: Principal, mut record: AuditRecord) {
         let hour = record.time_ms / HOUR_MS;
@@ -104,12 +120,19 @@ impl Context {
 
     /// Records a write that the state machine calls administrative. Its result does not pass this node.
     #[inline]
-    pub(crate) fn audit_write(&mut self, by: Principal, command: &[u8]) {
+    pub(crate) fn audit_write(
+        &mut self,
+        by: Principal,
+        client: ClientId,
+        seq: Seq,
+        command: &[u8],
+    ) {
         let trail = &mut self.audit_trail;
         let Some(labels) = &trail.labels else { return };
         let Some(detail) = (labels.audited)(command) else { return };
         let record = AuditRecord::new(self.wall_ms, WRITE, detail, "asked");
         match (labels.destroys)(command) {
+            _ if trail.is_resend((by, client, seq, record.detail.clone())) => {}
             true => trail.unsaved.push((by, record)),
             false => trail.add_write(by, record),
         }
@@ -179,6 +202,15 @@ pub fn describe_change(now: &Membership, next: &Membership) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_write_is_a_resend_only_under_the_same_number_and_with_the_same_effect() {
+        let mut trail = AuditTrail::default();
+        let resends = [(1, "a"), (2, "a"), (1, "b"), (1, "a")].map(|(seq, detail)| {
+            trail.is_resend((Principal(0), ClientId::default(), Seq(seq), detail.into()))
+        });
+        assert_eq!(resends, [false, false, false, true]);
+    }
 
     #[test]
     fn a_flood_of_writes_leaves_a_bounded_record_that_says_so() {

@@ -138,13 +138,16 @@ fn issue(folder: &Path, holder: Holder, lifetime: Duration, force: bool) -> anyh
         files.identity.display()
     );
     authority.check(&holder)?;
-    if tls::record_grant(folder, &holder, tls::holder_in(&files.identity).as_ref())? {
-        eprintln!(
-            "{} now ends every certificate of {} that has another volume. Give the holder its new \
-             file, and then copy ca.pem to every node and gateway",
-            files.authorities.display(),
-            holder.name
-        );
+    let former = tls::holder_in(&files.identity);
+    if tls::record_grant(folder, &holder, former.as_ref())? {
+        let steps = match (former.map(|it| it.kind), &holder.kind) {
+            (Some(Kind::Client(old)), Kind::Client(new)) if old.covers(new) => {
+                "Give the holder its new file, and then copy ca.pem to every node and gateway"
+            }
+            _ => "Copy ca.pem to every node and gateway, and then give the holder its new file",
+        };
+        let (file, name) = (files.authorities.display(), &holder.name);
+        eprintln!("{file} now ends every certificate of {name} that has another volume. {steps}");
     }
     certificates::issue(&authority, std::slice::from_ref(&holder), lifetime)?;
     Ok(holder)
@@ -186,8 +189,9 @@ fn revoke(folder: &Path, name: &str, force: bool) -> anyhow::Result<()> {
     let TlsFiles { authorities, identity } = TlsFiles::in_folder(folder, name);
     ensure!(identity != authorities, TlsError::BadName(name.into()));
     // A mistyped name would leave the stolen key working, and the operator sure that it does not.
-    let holder = tls::holder_in(&identity).or_else(|| tls::holder_in(Path::new(name)));
-    match holder.filter(|_| !force || name.contains('/')) {
+    let files = [identity, folder.join(name), name.into(), format!("{name}.pem").into()];
+    let names_a_file = name.contains('/') || name.ends_with(".pem");
+    match files.iter().find_map(|it| tls::holder_in(it)).filter(|_| !force || names_a_file) {
         Some(holder) => ensure!(
             holder.name == name,
             "that file holds the certificate of {0}, and keys are revoked by name; give `{0}` in \

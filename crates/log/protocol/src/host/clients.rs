@@ -62,8 +62,8 @@ impl<R: ReplicaRole> Host<R> {
                 if !self.authorize(&sender, &rights, &request) {
                     return;
                 }
-                if let Request::Write { command, .. } = request {
-                    self.cx.audit_write(sender.principal, command);
+                if let Request::Write { client, seq, command, .. } = request {
+                    self.cx.audit_write(sender.principal, client, seq, command);
                 }
                 if let Request::Admin { .. } = request {
                     cost += price::ORDER;

@@ -4,14 +4,14 @@ use std::fs::{self, OpenOptions, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose, SanType,
 };
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 
@@ -164,8 +164,7 @@ fn was_ever_valid(path: &Path, verifier: &dyn ClientCertVerifier) -> bool {
     let Some((leaf, intermediates)) = certificates.split_first() else { return false };
     let parsed = certificates.iter().flat_map(|it| x509_parser::parse_x509_certificate(it));
     let time = parsed.map(|(_, it)| chain::expiry(&it)).fold(SystemTime::now(), Ord::min);
-    let time = UnixTime::since_unix_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default());
-    verifier.verify_client_cert(leaf, intermediates, time).is_ok()
+    verifier.verify_client_cert(leaf, intermediates, super::unix_time(time)).is_ok()
 }
 
 fn create(certificate_path: &Path, key_path: &Path) -> Result<(), TlsError> {

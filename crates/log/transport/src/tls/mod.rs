@@ -92,11 +92,11 @@ impl TlsFiles {
         }
     }
 
-    /// `revoked` learns its list first, so that no fault in the holder's own file keeps that out.
-    fn read(&self, revoked: &Revoked) -> Result<[Vec<u8>; 2], TlsError> {
+    /// `revoked` learns its list at once, so that no fault in either file keeps that out.
+    fn read_authorities(&self, revoked: &Revoked) -> Result<Vec<u8>, TlsError> {
         let authorities = read(&self.authorities)?;
         revoked.learn(&authorities);
-        Ok([authorities, read(&self.identity)?])
+        Ok(authorities)
     }
 }
 
@@ -137,20 +137,33 @@ struct Loaded {
 impl Tls {
     pub fn load(files: TlsFiles) -> Result<Tls, TlsError> {
         let (revoked, callers) = (Arc::<Revoked>::default(), Arc::default());
-        let loaded = Mutex::new(Loaded::new(&files, files.read(&revoked)?, &revoked, &callers)?);
+        let pems = [files.read_authorities(&revoked)?, read(&files.identity)?];
+        let loaded = Mutex::new(Loaded::new(&files, pems, SystemTime::now(), &revoked, &callers)?);
         let (is_followed, verifier_changes) = Default::default();
         Ok(Tls(Arc::new(Shared { files, loaded, revoked, callers, is_followed, verifier_changes })))
     }
 
     /// Takes up the files if they have changed, and says whether they had.
-    /// After an error the old certificate stays in use, but newly revoked names are still refused.
+    /// After an error the old certificate stays in use, but a sound `ca.pem` still takes effect.
     pub fn reload(&self) -> Result<bool, TlsError> {
+        let Shared { files, revoked, .. } = &*self.0;
+        let (authorities, now) = (files.read_authorities(revoked)?, SystemTime::now());
+        let outcome =
+            read(&files.identity).and_then(|it| self.take_up([authorities.clone(), it], now));
+        if outcome.is_err() {
+            let identity = self.loaded().pems[1].clone();
+            _ = self.take_up([authorities, identity], now.min(self.expiry()));
+        }
+        outcome
+    }
+
+    /// The holder's own certificate must be valid at `time`.
+    fn take_up(&self, pems: [Vec<u8>; 2], time: SystemTime) -> Result<bool, TlsError> {
         let Shared { files, revoked, callers, .. } = &*self.0;
-        let pems = files.read(revoked)?;
         if pems == self.loaded().pems {
             return Ok(false);
         }
-        let renewed = Loaded::new(files, pems, revoked, callers)?;
+        let renewed = Loaded::new(files, pems, time, revoked, callers)?;
         if renewed.holder.principal() != self.holder().principal() {
             return Err(TlsError::Unusable(
                 files.identity.clone(),
@@ -255,12 +268,13 @@ impl Loaded {
     fn new(
         files: &TlsFiles,
         pems: [Vec<u8>; 2],
+        time: SystemTime,
         revoked: &Arc<Revoked>,
         callers: &Arc<Callers>,
     ) -> Result<Loaded, TlsError> {
         let roots =
             roots(&pems[0]).map_err(|e| TlsError::Unusable(files.authorities.clone(), e))?;
-        let loaded = Loaded::configure(roots, pems, revoked, callers)
+        let loaded = Loaded::configure(roots, pems, time, revoked, callers)
             .map_err(|e| TlsError::Unusable(files.identity.clone(), e))?;
         match revoked.contains(&loaded.holder.name) {
             true => Err(TlsError::Revoked(loaded.holder.name)),
@@ -271,6 +285,7 @@ impl Loaded {
     fn configure(
         roots: Arc<RootCertStore>,
         pems: [Vec<u8>; 2],
+        time: SystemTime,
         revoked: &Arc<Revoked>,
         callers: &Arc<Callers>,
     ) -> Result<Loaded, Fault> {
@@ -287,12 +302,9 @@ impl Loaded {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         // Every peer would refuse an expired or foreign certificate, with far less to say.
-        verifier.verify_client_cert(leaf, intermediates, UnixTime::now())?;
+        verifier.verify_client_cert(leaf, intermediates, unix_time(time))?;
 
         let grants = Grants::of(&pems[0]);
-        if !grants.allow(&holder) {
-            return Err("it has a volume that the line `granted:` in ca.pem has taken away".into());
-        }
         let rules =
             Rules { revoked: revoked.clone(), grants: grants.clone(), callers: callers.clone() };
         let verifier = Arc::new(Unrevoked(verifier, rules.clone()));
@@ -323,6 +335,10 @@ impl Loaded {
             server,
         })
     }
+}
+
+fn unix_time(time: SystemTime) -> UnixTime {
+    UnixTime::since_unix_epoch(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
 }
 
 fn roots(pem: &[u8]) -> Result<Arc<RootCertStore>, Fault> {

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::CertificateDer;
 use rustls::{CertificateError, CommonState, Error};
 use x509_parser::parse_x509_certificate;
 
@@ -81,9 +81,8 @@ impl Peer {
     #[cold]
     fn verify(&mut self, tls: &Tls, now: SystemTime) -> Result<(), Error> {
         let time = if self.holder.kind == Kind::Node { self.shown_at } else { now };
-        let time = UnixTime::since_unix_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default());
         let verifier = tls.loaded().verifier.clone();
-        verifier.verify_client_cert(&self.chain[0], &self.chain[1..], time)?;
+        verifier.verify_client_cert(&self.chain[0], &self.chain[1..], super::unix_time(time))?;
         self.expiry = self.first_expiry_after(now);
         Ok(())
     }

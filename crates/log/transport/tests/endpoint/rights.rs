@@ -11,7 +11,7 @@ use gridlog_protocol::{Member, NodeId, Role, codec};
 use gridlog_transport::Limits;
 use gridlog_transport::frame::FULL_BYTES;
 use gridlog_transport::handshake::{Class, Greeting, Speaker};
-use gridlog_transport::tls::{self, Authority, Holder, Kind, Tls, TlsError, TlsFiles};
+use gridlog_transport::tls::{self, Authority, Grant, Holder, Kind, Tls, TlsError, TlsFiles};
 use rustls::{ClientConnection, ServerConnection, StreamOwned};
 use tempfile::tempdir;
 
@@ -314,4 +314,21 @@ fn a_link_outlasts_its_certificate_but_not_its_authority() {
         node.heard = Heard::default();
         assert_eq!(gets_through(&mut caller, &mut node), stays);
     }
+}
+
+#[test]
+fn grants_count_though_the_nodes_own_file_is_damaged_and_never_against_their_own_holder() {
+    let dir = tempdir().unwrap();
+    let files = issue(dir.path(), "node-1", Kind::Node);
+    let node = Tls::load(files.clone()).unwrap();
+    let shop = |grant| Holder { name: "shop".into(), kind: Kind::Client(grant) };
+    let (wide, narrow) = (shop(Grant::All), shop(Grant::Only(["kept".into()].into())));
+    let before = node.rules_version();
+
+    std::fs::write(&files.identity, "rubbish").unwrap();
+    assert!(tls::record_grant(dir.path(), &narrow, Some(&wide)).unwrap());
+    assert!(node.reload().is_err());
+    assert_ne!(node.rules_version(), before);
+    // A holder's own ca.pem may be older than the nodes', and lack a later grant.
+    Tls::load(issue(dir.path(), "shop", wide.kind)).unwrap();
 }
