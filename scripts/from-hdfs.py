@@ -4,12 +4,13 @@
 Usage: from-hdfs.py < image.tsv > hdfs.list. See docs/moving-from-hdfs.md.
 """
 
+import calendar
 import functools
 import grp
 import io
 import pwd
 import sys
-from datetime import datetime, timezone
+from datetime import datetime
 
 COLUMNS = "Path Replication ModificationTime AccessTime PreferredBlockSize BlocksCount FileSize NSQUOTA DSQUOTA Permission UserName GroupName"
 NOBODY = 65534
@@ -51,7 +52,7 @@ def record(row: str) -> str:
         raise ValueError(f"its third column from the right is {permission!r}, and not a permission")
     mode = sum(0o400 >> place for place, letter in enumerate(permission[1:10]) if letter not in "-T")
     mode |= 0o1000 if permission[9] in "tT" else 0
-    seconds = int(datetime.fromisoformat(mtime).replace(tzinfo=timezone.utc).timestamp())
+    seconds = calendar.timegm(datetime.fromisoformat(mtime).utctimetuple())
     # A link looks like a file without a block size. Its target is not given, so the import names and drops it.
     kind = "d" if permission.startswith("d") else "f" if int(block_size) else "l"
     return f"{kind} {int(size)} {mode:o} {number_of(user, False)}:{number_of(group, True)} {seconds} {path[1:]}\0"
