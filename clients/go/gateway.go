@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +14,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	health "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -22,13 +22,8 @@ import (
 
 const (
 	errorTrailer = "gridlog-error"
-	// A gateway from before release 0.2.0 does not know this service. It would skip the guards and the
-	// other fields that it does not know, so it must be sent nothing.
-	checkedService = "gridlog.v1.Streams"
 	// A gateway allows 1,024 streams on a connection, and one that has just ended may still count.
 	watchesOnALink = 512
-	// Other calls wait for what these find out, since thousands may need a check at the same moment.
-	checksAtOnce = 8
 )
 
 type gateway struct {
@@ -39,21 +34,26 @@ type gateway struct {
 	isPrivate bool
 	// A write to a dead gateway would be in doubt, so one that has failed is checked first.
 	answering atomic.Bool
-	// checking has an item for each check that is in flight.
-	checking chan struct{}
 
-	mu      sync.RWMutex
-	current *link
+	mu sync.RWMutex
+	// checking is the health check that is in flight, if there is one.
+	checking *healthCheck
+	// checkTimeout is that of the next one, if the last ran out of time.
+	checkTimeout time.Duration
+	current      *link
 	// watching takes new watches, which would otherwise leave no stream for other calls. It may be nil.
 	watching *link
 	// links holds those two, and those that have been replaced and still have calls.
 	links    map[*link]bool
 	isClosed bool
+	// redialing has the options that every link gets once one has been replaced.
+	redialing []grpc.DialOption
 }
 
 // A link is one connection to a gateway.
 type link struct {
 	*grpc.ClientConn
+	madeAt  time.Time
 	calls   atomic.Int64
 	sharing sharing
 	stubs   pb.NamespaceClient
@@ -61,7 +61,6 @@ type link struct {
 
 func dial(address string, options []grpc.DialOption, isPrivate bool, cluster *cluster) (g *gateway, err error) {
 	g = &gateway{address: address, options: options, isPrivate: isPrivate, cluster: cluster, links: map[*link]bool{}}
-	g.checking = make(chan struct{}, checksAtOnce)
 	g.current, err = g.newLink()
 	return g, err
 }
@@ -74,12 +73,12 @@ func (g *gateway) newLink() (l *link, err error) {
 	) (grpc.ClientStream, error) {
 		return open(g.cluster.naming(ctx), description, conn, method, options...)
 	}
-	l = &link{sharing: sharing{cluster: g.cluster, isPrivate: g.isPrivate}}
+	l = &link{madeAt: time.Now(), sharing: sharing{cluster: g.cluster, isPrivate: g.isPrivate}}
 	innermost := []grpc.DialOption{grpc.WithChainStreamInterceptor(naming)}
 	if !g.isPrivate {
 		innermost = append(innermost, grpc.WithChainUnaryInterceptor(l.intercept))
 	}
-	if l.ClientConn, err = grpc.NewClient(g.address, slices.Concat(g.options, innermost)...); err != nil {
+	if l.ClientConn, err = grpc.NewClient(g.address, slices.Concat(g.redialing, g.options, innermost)...); err != nil {
 		return nil, err
 	}
 	l.stubs, g.links[l] = stubsOf(l), true
@@ -100,9 +99,15 @@ func (g *gateway) giveBack(l *link) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l.calls.Load() == 0 && l != g.current && l != g.watching {
+	g.closeIfUnused(l)
+}
+
+// closeIfUnused needs mu to be held.
+func (g *gateway) closeIfUnused(l *link) {
+	if l != nil && !g.isClosed && l.calls.Load() == 0 && l != g.current && l != g.watching {
 		delete(g.links, l)
-		l.Close()
+		// gRPC waits for seconds if the connection has gone silent with bytes still to send.
+		go l.Close()
 	}
 }
 
@@ -140,17 +145,24 @@ func (g *gateway) replace(l *link) {
 	if l != g.current || g.isClosed {
 		return
 	}
+	// A name may stand for several gateways, of which the first may be bad.
+	g.redialing = []grpc.DialOption{
+		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": true}}]}`),
+	}
 	// The same address and options have been accepted before.
 	if next, err := g.newLink(); err == nil {
-		g.current = next
+		watching := g.watching
+		g.current, g.watching = next, nil
+		g.closeIfUnused(watching)
 	}
 }
 
 func (g *gateway) close() (err error) {
 	g.mu.Lock()
-	defer g.mu.Unlock()
 	g.isClosed = true
-	for l := range g.links {
+	links := maps.Clone(g.links)
+	g.mu.Unlock()
+	for l := range links {
 		err = errors.Join(err, l.Close())
 	}
 	return err
@@ -226,45 +238,4 @@ func (g *gateway) verdict(l *link, trailer metadata.MD, err error, wasSent bool)
 		return ErrInvalid, err
 	}
 	return ErrUnknown, fmt.Errorf("%s: %w", g.address, err)
-}
-
-// check asks a gateway that is new, or has failed, whether it serves and for which cluster.
-func (g *gateway) check(ctx context.Context, deadline time.Time) (Code, error) {
-	if g.answering.Load() {
-		return "", nil
-	}
-	a := beginAttempt(ctx, deadline)
-	defer a.end()
-	select {
-	case g.checking <- struct{}{}:
-		defer func() { <-g.checking }()
-	case <-a.Done():
-		return ErrUnavailable, fmt.Errorf("%s has not answered a health check", g.address)
-	}
-	if g.answering.Load() {
-		return "", nil
-	}
-	l := g.borrow()
-	defer g.giveBack(l)
-	report, err := health.NewHealthClient(l).Check(a, &health.HealthCheckRequest{Service: checkedService}, a.options[:]...)
-	isServing, id := report.GetStatus() == health.HealthCheckResponse_SERVING, clusterIn(a.header)
-	switch {
-	case status.Code(err) == codes.NotFound:
-		return ErrOtherCluster, fmt.Errorf("%s is older than release 0.2.0, and would ignore guards and data: upgrade it", g.address)
-	case err != nil && !a.wasSent.Load():
-		return l.notSent(err)
-	case err != nil:
-		// The network may have forgotten the connection, and the kernel takes minutes to notice.
-		if status.Code(err) == codes.DeadlineExceeded {
-			g.replace(l)
-		}
-		return ErrUnavailable, fmt.Errorf("%s: %w", g.address, err)
-	case (isServing || g.cluster.id.Load() != nil) && !g.cluster.isOwn(id):
-		return ErrOtherCluster, g.servesOther(id)
-	case !isServing:
-		g.cluster.refusals.Add(1)
-		return ErrUnavailable, fmt.Errorf("%s is stopping, or cut off from the cluster", g.address)
-	}
-	g.answering.Store(true)
-	return "", nil
 }

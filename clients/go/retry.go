@@ -22,9 +22,9 @@ const (
 )
 
 // moveOn leaves the gateway of that turn, unless another call has already.
-func (c *Client) moveOn(turn uint64) {
+func (c *Client) moveOn(turn uint64) (hasMoved bool) {
 	c.gateway(turn).answering.Store(false)
-	c.turn.CompareAndSwap(turn, turn+1)
+	return c.turn.CompareAndSwap(turn, turn+1)
 }
 
 func (c *Client) gateway(turn uint64) *gateway {
@@ -69,7 +69,7 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 	ownCode, ownWhy := ErrUnavailable, errors.New("no gateway of this cluster could serve")
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
 		turn, began := c.turn.Load(), time.Now()
-		answer, code, why := attemptBy(ctx, began.Add(min(patience, p.deadline.Sub(began))), c.gateway(turn), method, request, p)
+		answer, code, why := attemptBy(ctx, began.Add(min(patience, p.deadline.Sub(began))), c, turn, method, request, p)
 		switch {
 		case code == "":
 			return answer, nil
@@ -82,7 +82,9 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 			} else {
 				ownCode, ownWhy = code, why
 			}
-			c.moveOn(turn)
+			if c.moveOn(turn) && len(c.gateways) > 2 && time.Since(began) >= firstPatience {
+				go c.passOverSilent(turn)
+			}
 			if time.Since(began) > patience/2 {
 				patience = min(2*patience, time.Minute)
 			}
@@ -116,14 +118,17 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 	}
 }
 
-func attemptBy[Q, A any](ctx context.Context, deadline time.Time, g *gateway, method rpc[Q, A], request Q, p policy) (none A, _ Code, _ error) {
+func attemptBy[Q, A any](ctx context.Context, deadline time.Time, c *Client, turn uint64, method rpc[Q, A], request Q, p policy) (none A, _ Code, _ error) {
+	g := c.gateway(turn)
 	if p.isImport {
 		// A gateway that is already frozen must not take all the time.
 		g.answering.Store(false)
 		if code, why := g.check(ctx, deadline); why != nil {
 			return none, code, why
 		}
-		deadline = p.deadline
+		ctx, cancel := c.untilFrozen(ctx, turn)
+		defer cancel()
+		return attempt(ctx, p.deadline, g, method, request)
 	}
 	return attempt(ctx, deadline, g, method, request)
 }

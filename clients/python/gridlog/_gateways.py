@@ -1,16 +1,14 @@
-"""Sending one request to one gateway after another."""
+"""One gateway: its connections, its health, and single attempts at it."""
 
 import itertools
 import math
-import random
 import re
 import threading
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import grpc
-from google.protobuf.message import Message
 from google.protobuf.message_factory import GetMessageClass
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 
@@ -19,15 +17,23 @@ from ._anchors import ANCHOR_HEADER, Anchors
 from ._process import Process, this_process
 from ._shared import SharedCall, SharedStream
 from ._tls import GATEWAY_DNS_NAME, Roots, Tls, Trust
-from ._waiting import BLOCKING, Waiting, finish
+from ._waiting import IMPORT_PROBING_PERIOD
 from .v1 import namespace_pb2, streams_pb2
 from .v1.namespace_pb2_grpc import NamespaceStub
 from .v1.streams_pb2_grpc import StreamsStub
+
+if TYPE_CHECKING:
+    from ._failover import Gateways
 
 # An attempt gets this long at first, and twice as long after each that used it up.
 FIRST_PATIENCE = 1.0
 SHORTEST_PAUSE = 0.01
 LONGEST_PAUSE = 1.0
+# A health check gets FIRST_PATIENCE, or twice as long as the last if that ran out of time.
+LONGEST_CHECK = 8 * FIRST_PATIENCE
+# A probe ends before the callers that wait for a silent gateway's check move on.
+PROBE_TIMEOUT = FIRST_PATIENCE / 2
+SHUFFLING = '{"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": true}}]}'
 MAX_ANSWER_BYTES = 64 << 20
 # A gateway allows 1,024 streams on a connection.
 WATCHES_ON_A_CHANNEL = 512
@@ -100,6 +106,7 @@ class Link(NamedTuple):
     # Holds its newest shared stream, if it has had one.
     shared: list[SharedStream]
     opening: threading.Lock
+    made_at: float
 
 
 class WatchLink(NamedTuple):
@@ -114,12 +121,15 @@ class WatchLink(NamedTuple):
 
 
 class Gateway:
-    def __init__(self, address: str, tls: Tls | None, cluster: Cluster):
-        self.address, self._cluster = address, cluster
+    def __init__(self, address: str, tls: Tls | None, cluster: Cluster, among: "Gateways"):
+        self.address, self._cluster, self._among = address, cluster, among
         self._trust = tls and Trust(tls, address)
         # A write to a dead gateway would be in doubt, so one that has failed is checked first.
         self.answering = False
         self.is_closed = False
+        self._check_timeout, self._has_replaced = FIRST_PATIENCE, False
+        # When a health check was last answered.
+        self._answered_at = -math.inf
         # A forked process must neither use nor close a connection that it shares with its parent.
         self._links: dict[Process, Link] = {}
         self._watching: dict[Process, WatchLink] = {}
@@ -145,6 +155,17 @@ class Gateway:
         link = self._links[this_process()] = self._open(self._trust and self._trust.roots)
         return link
 
+    def _replace(self, link: Link) -> None:
+        """Many threads may find the same link dead, and only the first dials."""
+        if link is self._links.get(this_process()):
+            self._has_replaced = True
+            self._dial()
+
+    def _may_be_resolving(self, link: Link) -> bool:
+        """A new channel would throw away a lookup that is under way."""
+        is_new = link.made_at > max(self._answered_at, time.monotonic() - LONGEST_CHECK)
+        return is_new and not re.fullmatch(r"([0-9.]+|\[.*\]):[0-9]+", self.address)
+
     def _watch_link(self, beside: Link) -> Link:
         held = self._watching.get(this_process())
         if not held or held.beside is not beside or next(held.opened) >= WATCHES_ON_A_CHANNEL:
@@ -162,6 +183,9 @@ class Gateway:
             ("grpc.use_local_subchannel_pool", 1),
             ("grpc.max_receive_message_length", MAX_ANSWER_BYTES),
         ]
+        if self._has_replaced:
+            # A name may stand for several gateways, of which the first may be bad.
+            options.append(("grpc.service_config", SHUFFLING))
         if roots:
             options.append(("grpc.ssl_target_name_override", GATEWAY_DNS_NAME))
             try:
@@ -173,7 +197,7 @@ class Gateway:
             channel = grpc.secure_channel(self.address, credentials, options)
         else:
             channel = grpc.insecure_channel(self.address, options)
-        return Link(channel, Stub(channel), roots, [], threading.Lock())
+        return Link(channel, Stub(channel), roots, [], threading.Lock(), time.monotonic())
 
     def may_be_revoked(self, link: Link) -> bool:
         """Whether ca.pem revokes a name that `link` does not keep out."""
@@ -195,6 +219,33 @@ class Gateway:
             raise Closed("the client is closed")
         if link := self.checked_link():
             return link
+        timeout = self._check_timeout
+        limit = time.monotonic() + timeout
+        try:
+            link, self._check_timeout = self._run_check(min(deadline, limit)), FIRST_PATIENCE
+        except PASSING:
+            if time.monotonic() >= limit:
+                self._check_timeout = min(2 * timeout, LONGEST_CHECK)
+            self.leave(min(deadline, limit))
+            raise
+        return link
+
+    def leave(self, deadline: float) -> None:
+        """Whatever finds a failure calls this, since the task that made the call may have gone."""
+        self._among.leave(self, is_silent=time.monotonic() >= deadline)
+
+    def probe(self) -> grpc.Future:
+        """A health check that changes nothing. It is only a guide to which gateway to try."""
+        health = health_pb2_grpc.HealthStub(self._link().channel)
+        return health.Check.future(HEALTH_CHECK, timeout=PROBE_TIMEOUT)
+
+    def give_up_if_frozen(self, _deadline: float = math.inf) -> None:
+        """For an attempt that may rightly take long. It raises if only other gateways answer."""
+        if self._among.can_replace_silent(self):
+            self._among.leave(self, is_silent=True)
+            raise errors.Unknown(f"{self.address} has stopped answering")
+
+    def _run_check(self, deadline: float) -> Link:
         link = self._link()
         if self._trust:
             self._trust.examine_gateway(deadline)
@@ -206,7 +257,10 @@ class Gateway:
             report, call = health.Check.with_call(HEALTH_CHECK, timeout=timeout)
         except grpc.RpcError as error:
             # A new channel has no backoff to wait out, and takes up a renewed certificate.
-            self._dial()
+            if error.code() != grpc.StatusCode.DEADLINE_EXCEEDED or not self._may_be_resolving(
+                link
+            ):
+                self._replace(link)
             if error.code() == grpc.StatusCode.NOT_FOUND:
                 raise errors.OtherCluster(f"{self.address} {TOO_OLD}") from error
             raise errors.Unavailable(f"{self.address}: {error.details()}") from error
@@ -214,12 +268,16 @@ class Gateway:
             if not self.is_closed:
                 raise
             raise Closed("the client is closed") from error
+        self._answered_at = time.monotonic()
         is_serving = report.status == health_pb2.HealthCheckResponse.SERVING
         may_compare = is_serving or self._cluster.headers()
         if may_compare and (stranger := self._as_stranger(call.initial_metadata())):
             raise stranger
         if not is_serving:
             self._cluster.refused_at = time.monotonic()
+            # A new connection to the same address may lead to another gateway.
+            if time.monotonic() - link.made_at > LONGEST_PAUSE / 2:
+                self._replace(link)
             raise errors.Unavailable(f"{self.address} is stopping, or cut off from the cluster")
         if self.may_be_revoked(link):
             raise errors.Unavailable(f"{self.address}: {NEWLY_REVOKED}")
@@ -238,6 +296,15 @@ class Gateway:
         if method == "Watch":
             stream = rpc(request, timeout=timeout, metadata=headers)
             return next(stream), stream
+        if method == "Import":
+            call, done = rpc.future(request, timeout=timeout, metadata=headers), threading.Event()
+            call.add_done_callback(lambda _: done.set())
+            try:
+                while not done.wait(IMPORT_PROBING_PERIOD):
+                    self.give_up_if_frozen()
+                return call.result(), call
+            finally:
+                call.cancel()
         return rpc.with_call(request, timeout=timeout, metadata=headers)
 
     def _disbelieve_if_revoked(self, link: Link) -> None:
@@ -261,7 +328,7 @@ class Gateway:
         self._attempts.append(None)
         try:
             # A call that is alone is quicker without the stream's threads.
-            if len(self._attempts) > 1 and method != "Watch":
+            if len(self._attempts) > 1 and method not in ("Watch", "Import"):
                 stream, done = self.stream_on(link), threading.Lock()
                 shared = SharedCall(method, request.SerializeToString(), deadline, _release, done)
                 done.acquire()
@@ -279,6 +346,8 @@ class Gateway:
                 self._cluster.anchors.learn(namespace_pb2.AnchorRange.FromString(advice))
             return answer
         except grpc.RpcError as error:
+            if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                self.leave(deadline)
             self._disbelieve_if_revoked(link)
             raise self.verdict(error) from error
         except ValueError as error:
@@ -309,6 +378,7 @@ class Gateway:
         if link.roots:
             self._disbelieve_if_revoked(link)
         if (outcome := call.outcome) is None:
+            self.leave(call.deadline)
             raise errors.Unknown(f"{self.address}: the stream broke, or no answer came in time")
         if outcome.error:
             raise self._refusal(outcome.error, outcome.message, stream.log)
@@ -343,93 +413,3 @@ class Gateway:
 def _release(calls: list[SharedCall]) -> None:
     for call in calls:
         call.waiter.release()
-
-
-class Gateways:
-    def __init__(self, addresses: Sequence[str], tls: Tls | None, cluster: str | None):
-        if isinstance(addresses, str) or not addresses:
-            raise ValueError("give a list of one or more gateways, each as HOST:PORT")
-        if cluster is not None and not re.fullmatch("[0-9a-fA-F]{1,16}", cluster):
-            raise ValueError("give `cluster` as cluster.toml has it: up to 16 hexadecimal digits")
-        self._cluster = Cluster(cluster and cluster.lower().zfill(16))
-        self._all = [Gateway(address, tls, self._cluster) for address in addresses]
-        self._current = 0
-        self.anchors = self._cluster.anchors
-
-    def close(self) -> None:
-        for gateway in self._all:
-            gateway.close()
-
-    def current(self) -> Gateway:
-        return self._all[self._current]
-
-    def leave(self, gateway: Gateway) -> None:
-        gateway.answering = False
-        if gateway is self.current():
-            self._current = (self._all.index(gateway) + 1) % len(self._all)
-
-    def call(self, method: str, request: Message, deadline: float) -> Any:
-        """Makes a read, and blocks meanwhile."""
-        return finish(self.call_with(BLOCKING, method, request, deadline))
-
-    async def call_with(
-        self,
-        waiting: Waiting,
-        method: str,
-        request,
-        deadline: float,
-        *,
-        is_write: bool = False,
-        prepare: Callable[[bool], Awaitable[None]] | None = None,
-    ):
-        """Calls `prepare` and sends the request, until it has an answer or the deadline passes.
-
-        `prepare` is told whether there have been attempts, all of which certainly had no effect.
-        """
-        patience, pause, in_doubt = FIRST_PATIENCE, SHORTEST_PAUSE, False
-        first_began, last, own, other_cluster = time.monotonic(), None, None, None
-        while True:
-            if prepare:
-                await prepare(last is not None and not in_doubt)
-            gateway, began = self.current(), time.monotonic()
-            limit = min(deadline, began + patience)
-            try:
-                if method == "Import":
-                    # A large import may wait for seconds at a batcher, so it gets all the time.
-                    gateway.answering = False
-                    await waiting.prepare(gateway.check, limit)
-                    limit = deadline
-                return await waiting.attempt(gateway, method, request, limit)
-            except (errors.Denied, errors.Invalid, Closed) as error:
-                # These may come from before the session's stored answers were looked at.
-                last, other_cluster = error, None
-                break
-            except RuntimeError as error:
-                # A thread could not be started, perhaps with the request already on its way.
-                last = errors.Unknown(f"the attempt failed in this process: {error}")
-            except PASSING as error:
-                last = error
-            in_doubt |= is_write and isinstance(last, errors.Unknown)
-            if isinstance(last, errors.OtherCluster):
-                other_cluster = last
-            else:
-                own = last
-            self.leave(gateway)
-            now = time.monotonic()
-            if now - began > patience / 2:
-                patience *= 2
-            await waiting.sleep(max(0, min(random.uniform(pause / 2, pause), deadline - now)))
-            if time.monotonic() >= deadline:
-                break
-            pause = min(2 * pause, LONGEST_PAUSE)
-        # A refusal speaks only for its own attempt.
-        if in_doubt:
-            raise errors.Unknown(f"the write may have happened, once, or may yet: {last}") from last
-        if other_cluster:
-            # Another cluster is to blame only if no gateway of this one has spoken meanwhile.
-            if self._cluster.refused_at < first_began:
-                raise other_cluster
-            last = own or errors.Unavailable("no gateway of this cluster could serve")
-        if isinstance(last, errors.Unknown):
-            raise errors.Unavailable(str(last)) from last
-        raise last

@@ -10,7 +10,8 @@ from google.protobuf.message import Message
 
 from . import errors
 from ._anchors import ANCHOR_BITS
-from ._gateways import PASSING, SHORTEST_PAUSE, Closed, Gateways
+from ._failover import Gateways
+from ._gateways import PASSING, SHORTEST_PAUSE, Closed
 from ._process import Process, this_process
 from ._waiting import BLOCKING, Waiting, finish
 from .v1 import namespace_pb2 as pb

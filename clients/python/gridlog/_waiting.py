@@ -35,6 +35,12 @@ Calling = Callable[["InLoop", str, Message, float], Awaitable[Any]]
 CALLS_IN_FLIGHT = 1024
 # If none of them ends for this long, they are waiting for the cluster, and no longer hold up others.
 STALL = 0.1
+# After so many stalls with no success between them, the whole cluster has probably stalled. Each further
+# stall then lets only a few calls begin, to find out whether some part of it serves.
+FULL_STALLS = 3
+CALLS_AFTER_A_LONG_STALL = 16
+# While an import waits for its answer, its gateway is asked this often whether it is alive.
+IMPORT_PROBING_PERIOD = 1.0
 
 
 def finish(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -86,6 +92,7 @@ class InLoop:
         self._running: set[object] = set()
         self._queued: deque[asyncio.Future[None]] = deque()
         self._ended_calls, self._looks_for_stall = 0, False
+        self._stalls_since_success = 0
 
     async def in_turn(self, call: Calling, method: str, request: Message, timeout: float) -> Any:
         turn = object()
@@ -94,7 +101,9 @@ class InLoop:
                 self._running.add(turn)
             else:
                 await (turn := self._queue())
-            return await call(self, method, request, time.monotonic() + timeout)
+            answer = await call(self, method, request, time.monotonic() + timeout)
+            self._stalls_since_success = 0
+            return answer
         finally:
             self._running.discard(turn)
             self._ended_calls += 1
@@ -115,7 +124,13 @@ class InLoop:
 
     def _look_for_stall(self, ended_before: int | None) -> None:
         if self._ended_calls == ended_before:
-            self._running.clear()
+            self._stalls_since_success += 1
+            if self._stalls_since_success <= FULL_STALLS:
+                self._running.clear()
+            else:
+                # The newest go first, since they are the least likely to be like those that are stuck.
+                self._queued.rotate(CALLS_AFTER_A_LONG_STALL)
+                self._running = set(list(self._running)[CALLS_AFTER_A_LONG_STALL:])
             self._give_turns()
         self._looks_for_stall = bool(self._queued)
         if self._queued:
@@ -128,10 +143,25 @@ class InLoop:
         done: asyncio.Future[None] = asyncio.Future(loop=self.loop)
         call = SharedCall(method, request.SerializeToString(), deadline, self._wake, done)
         calls.append(call)
-        await done
+        try:
+            # An import has all the time that is left.
+            while (
+                method == "Import"
+                and (await asyncio.wait([done], timeout=IMPORT_PROBING_PERIOD))[1]
+            ):
+                await self._give_up_if_frozen(gateway, deadline)
+            await done
+        except asyncio.CancelledError:
+            call.wake = functools.partial(_leave_if_silent, gateway)
+            raise
         if call.may_have_run:
             return gateway.conclude(link, stream, call)
         return await asyncio.to_thread(gateway.attempt, method, request, deadline)
+
+    async def _give_up_if_frozen(self, gateway: "Gateway", deadline: float) -> None:
+        # At the deadline the stream ends the call, and says whether it was sent.
+        with contextlib.suppress(errors.Unavailable):
+            await self.prepare(gateway.give_up_if_frozen, deadline)
 
     async def _gather(self, gateway: "Gateway", deadline: float) -> Gathered:
         while not (link := gateway.checked_link()):
@@ -166,6 +196,12 @@ class InLoop:
         # The loop may have been closed since.
         with contextlib.suppress(RuntimeError):
             self.loop.call_soon_threadsafe(_resume, calls)
+
+
+def _leave_if_silent(gateway: "Gateway", cancelled: list[SharedCall]) -> None:
+    for call in cancelled:
+        if call.outcome is None and time.monotonic() >= call.deadline:
+            gateway.leave(call.deadline)
 
 
 def _resume(calls: list[SharedCall]) -> None:

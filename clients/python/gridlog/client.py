@@ -8,7 +8,7 @@ from typing import Any, Self
 
 from google.protobuf.message import Message
 
-from ._gateways import Gateways
+from ._failover import Gateways
 from ._leased import LeasedByProcess
 from ._operations import Operations
 from ._pages import Items

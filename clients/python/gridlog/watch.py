@@ -12,7 +12,8 @@ from typing import Self
 import grpc
 
 from . import errors
-from ._gateways import LONGEST_PAUSE, PASSING, SHORTEST_PAUSE, Gateway, Gateways
+from ._failover import Gateways
+from ._gateways import LONGEST_PAUSE, PASSING, SHORTEST_PAUSE, Gateway
 from ._process import this_process
 from ._requests import build
 from .v1 import namespace_pb2 as pb
