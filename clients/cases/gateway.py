@@ -6,6 +6,7 @@ ends. A script gives a method's outcomes in turn, of which the last repeats:
   ok              an answer, which is the default
   NAME            the error of that name
   break           a failure that is not the gateway's word
+  silence         no answer
   old             what a gateway from before 0.2.0 says to a health check
   ... after M     the same, once a call of the method M has come
 """
@@ -42,6 +43,8 @@ class ScriptedGateway(grpc.GenericRpcHandler):
         outcome = self._next_outcome(method)
         if outcome == "break":
             context.abort(grpc.StatusCode.UNAVAILABLE, "the connection broke")
+        elif outcome == "silence":
+            threading.Event().wait()
         elif outcome == "old":
             if health_pb2.HealthCheckRequest.FromString(request).service not in OLD_SERVICES:
                 context.abort(grpc.StatusCode.NOT_FOUND, "service not registered")

@@ -73,6 +73,10 @@ func (p *player) play(ctx context.Context, files *gridlog.Client, words []string
 		return fmt.Sprint(found.Size)
 	case "acquire":
 		p.lease, err = files.Acquire(ctx, words[1], seconds)
+	case "sleep":
+		time.Sleep(seconds)
+	case "import":
+		_, err = files.Import(ctx, words[1], nil)
 	case "held":
 		return fmt.Sprint(p.lease.Held())
 	case "release":
@@ -103,6 +107,7 @@ func TestCalls(t *testing.T) {
 	type callCase struct {
 		Gateways json.RawMessage
 		Steps    []string
+		Timeout  int
 	}
 	for name, it := range table[callCase](t, "calls.json") {
 		t.Run(name, func(t *testing.T) {
@@ -112,7 +117,7 @@ func TestCalls(t *testing.T) {
 			} else {
 				c.addresses = scriptedGateways(t, it.Gateways)
 			}
-			config := gridlog.Config{Gateways: c.addresses, Timeout: long}
+			config := gridlog.Config{Gateways: c.addresses, Timeout: cmp.Or(time.Duration(it.Timeout)*time.Second, long)}
 			files, p := c.clientWith(config), &player{other: c.clientWith(config), begun: make(chan string, 1)}
 			for _, step := range it.Steps {
 				call, wanted, _ := strings.Cut(step, " -> ")

@@ -204,6 +204,8 @@ func attempt[Q, A any](ctx context.Context, deadline time.Time, g *gateway, meth
 func (g *gateway) examine(header, trailer metadata.MD, err error) error {
 	// After a passing failure, the next call begins with a health check.
 	if names := trailer.Get(errorTrailer); err != nil && (len(names) == 0 || Code(names[0]).isPassing()) {
+		// The write may have failed for its anchor.
+		g.cluster.anchors.learnFrom(trailer)
 		return nil
 	}
 	id := clusterIn(header)
@@ -215,6 +217,7 @@ func (g *gateway) examine(header, trailer metadata.MD, err error) error {
 	}
 	g.cluster.noteLog(header, trailer)
 	g.cluster.anchors.learnFrom(header)
+	g.cluster.anchors.learnFrom(trailer)
 	return nil
 }
 

@@ -157,8 +157,7 @@ func write[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q,
 		return answer, err
 	}
 	p := policy{deadline: c.deadlineOf(ctx), isWrite: true}
-	anchor := c.cluster.anchors.choose(request)
-	s, seq, err := c.number(ctx, p.deadline, anchor)
+	s, seq, err := c.number(ctx, p.deadline, c.cluster.anchors.choose(request))
 	if err != nil {
 		return answer, err
 	}
@@ -167,18 +166,27 @@ func write[Q proto.Message, A any](ctx context.Context, c *Client, method rpc[Q,
 		*field = s.identity(seq)
 		return method(stub, ctx, request, options...)
 	}
-	if _, p.isImport = any(request).(*pb.ImportRequest); p.isImport {
+	_, isImport := any(request).(*pb.ImportRequest)
+	p.isImport = isImport
+	p.afterRefusal = func() error {
 		// A refused import may have used up its number, if it was too wide.
-		p.afterRefusal = func() error {
-			next, nextSeq, err := c.number(ctx, p.deadline, anchor)
-			if err == nil {
-				c.finish(s, seq, began, ErrUnavailable)
-				s, seq = next, nextSeq
-			}
-			return err
+		anchor := c.cluster.anchors.choose(request)
+		if !isImport && anchor == uint32(seq%(1<<anchorBits)) && c.sessions.isFresh(s) {
+			return nil
 		}
+		next, nextSeq, err := c.number(ctx, p.deadline, anchor)
+		if err == nil {
+			c.finish(s, seq, began, ErrUnavailable)
+			s, seq = next, nextSeq
+		}
+		return err
 	}
 	answer, err = retry(ctx, c, numbered, request, p)
+	if err != nil && errors.Is(err, ErrDenied) && c.sessions.distrust(s, began) {
+		if err = p.afterRefusal(); err == nil {
+			answer, err = retry(ctx, c, numbered, request, p)
+		}
+	}
 	c.finish(s, seq, began, err)
 	return answer, err
 }

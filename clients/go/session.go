@@ -29,6 +29,7 @@ type session struct {
 	idle  time.Duration
 	// touched is no later than when the cluster last heard of the session.
 	touched time.Time
+	opened  time.Time
 }
 
 type sessions struct {
@@ -61,7 +62,7 @@ func (c *Client) number(ctx context.Context, deadline time.Time, anchor uint32) 
 	if err != nil {
 		return nil, 0, err
 	}
-	s := &session{id: opened.Client, idle: time.Duration(opened.IdleMs) * time.Millisecond, touched: began}
+	s := &session{id: opened.Client, idle: time.Duration(opened.IdleMs) * time.Millisecond, touched: began, opened: began}
 	c.sessions.mu.Lock()
 	defer c.sessions.mu.Unlock()
 	if old := c.sessions.current; old != nil && len(old.unfinished) == 0 {
@@ -78,13 +79,34 @@ func (all *sessions) next(anchor uint32) (*session, uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	s := all.current
-	if s == nil || now.Sub(s.touched) > s.idle/2 {
+	if s == nil || !s.isFresh(now) {
 		return nil, 0
 	}
 	if len(s.unfinished) >= remembered {
 		return nil, 0
 	}
 	return s, s.begin(anchor)
+}
+
+// isFresh is false if it may soon expire.
+func (s *session) isFresh(now time.Time) bool { return now.Sub(s.touched) < s.idle/2 && s.idle > 0 }
+
+func (all *sessions) isFresh(s *session) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return s.isFresh(time.Now())
+}
+
+// distrust follows the denial of a write. A session belongs to a certificate's name, which may have
+// changed since. So unless s was new when the write began, this gives it no more writes and returns true.
+func (all *sessions) distrust(s *session, began time.Time) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if began.Sub(s.opened) < longestPause {
+		return false
+	}
+	s.idle = 0
+	return true
 }
 
 func (s *session) begin(anchor uint32) (seq uint64) {

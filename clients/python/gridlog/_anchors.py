@@ -1,6 +1,7 @@
 """The gateways' advice on where to anchor writes. Wrong advice costs only time."""
 
 from bisect import bisect_left, bisect_right
+from typing import Any
 
 from .v1.namespace_pb2 import AnchorRange
 
@@ -23,6 +24,10 @@ class Anchors:
         if not keys:
             return 0
         return anchors[bisect_right(keys, getattr(request, "path", "").replace("/", "\0"))]
+
+    def learn_from(self, headers: dict[str, Any]) -> None:
+        if advice := headers.get(ANCHOR_HEADER):
+            self.learn(AnchorRange.FromString(advice))
 
     def learn(self, advice: AnchorRange) -> None:
         keys, anchors = self._table

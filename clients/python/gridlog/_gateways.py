@@ -13,7 +13,7 @@ from google.protobuf.message_factory import GetMessageClass
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 
 from . import errors
-from ._anchors import ANCHOR_HEADER, Anchors
+from ._anchors import Anchors
 from ._process import Process, this_process
 from ._shared import SharedCall, SharedStream
 from ._tls import GATEWAY_DNS_NAME, Roots, Tls, Trust
@@ -342,8 +342,7 @@ class Gateway:
             self.refuse_stranger(call)
             headers = dict(call.initial_metadata())
             self._cluster.note_log(headers.get(LOG_HEADER))
-            if advice := headers.get(ANCHOR_HEADER):
-                self._cluster.anchors.learn(namespace_pb2.AnchorRange.FromString(advice))
+            self._cluster.anchors.learn_from(headers)
             return answer
         except grpc.RpcError as error:
             if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
@@ -399,6 +398,7 @@ class Gateway:
             headers = dict(error.initial_metadata() or ()) | trailers
             if stranger := self._as_stranger(headers):
                 return stranger
+            self._cluster.anchors.learn_from(headers)
             return self._refusal(name, error.details(), headers.get(LOG_HEADER))
         # A gateway says this of a request that is too large to read, and nothing else does.
         if error.code() == grpc.StatusCode.OUT_OF_RANGE:

@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import time
+from collections.abc import Awaitable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -11,7 +12,7 @@ from google.protobuf.message import Message
 from . import errors
 from ._anchors import ANCHOR_BITS
 from ._failover import Gateways
-from ._gateways import PASSING, SHORTEST_PAUSE, Closed
+from ._gateways import LONGEST_PAUSE, PASSING, SHORTEST_PAUSE, Closed
 from ._process import Process, this_process
 from ._waiting import BLOCKING, Waiting, finish
 from .v1 import namespace_pb2 as pb
@@ -33,11 +34,14 @@ class Session:
     unfinished: dict[int, int] = field(default_factory=dict)
     # The count of the lowest unfinished write, or of the next one. Lower answers may be forgotten.
     floor: int = 1
+    opened: float = field(default_factory=time.monotonic)
+
+    def is_fresh(self) -> bool:
+        return time.monotonic() - self.touched < self.idle / 2
 
     def takes_more(self) -> bool:
         """Not if it may soon expire, or if one more write would push out an unfinished one."""
-        is_fresh = time.monotonic() - self.touched < self.idle / 2
-        return is_fresh and self.last + 1 < self.floor + REMEMBERED
+        return self.is_fresh() and self.last + 1 < self.floor + REMEMBERED
 
 
 @dataclass
@@ -92,20 +96,37 @@ class Sessions:
         session, seq = own.begin(anchor) or await self._number(waiting, anchor, deadline)
 
         async def identify(was_refused: bool) -> None:
-            nonlocal session, seq
-            # A refused import may have used up its number, if it was too wide.
-            if was_refused and method == "Import":
-                own.end(session, seq)
-                session, seq = await self._number(waiting, anchor, deadline)
+            if was_refused:
+                await renew_number()
             identity.client, identity.seq = session.client, seq
             identity.floor = own.floor(session)
+
+        async def renew_number() -> None:
+            nonlocal session, seq
+            best = self._gateways.anchors.choose(request)
+            # A refused import may have used up its number, if it was too wide.
+            if method == "Import" or best != seq % (1 << ANCHOR_BITS) or not session.is_fresh():
+                unused = session, seq
+                session, seq = await self._number(waiting, best, deadline)
+                self._end(own, *unused)
+
+        def call() -> Awaitable[Any]:
+            return self._gateways.call_with(
+                waiting, method, request, deadline, is_write=True, prepare=identify
+            )
 
         began = time.monotonic()
         # These updates race without the lock, but at worst a session is replaced early.
         try:
-            answer = await self._gateways.call_with(
-                waiting, method, request, deadline, is_write=True, prepare=identify
-            )
+            try:
+                answer = await call()
+            except errors.Denied:
+                # A session belongs to a certificate's name, which may have changed unless it is new.
+                if began - session.opened < LONGEST_PAUSE:
+                    raise
+                session.idle = 0
+                await renew_number()
+                answer = await call()
         except errors.NoEffect:
             raise
         except BaseException as error:
@@ -114,13 +135,17 @@ class Sessions:
                 session.idle = 0
             raise
         finally:
-            own.end(session, seq)
-            if session is not own.current and not session.unfinished:
-                # Without a thread the session expires. The write's answer must not be lost for that.
-                with contextlib.suppress(RuntimeError):
-                    threading.Thread(target=self._close, args=[session], daemon=True).start()
+            self._end(own, session, seq)
         session.touched = max(session.touched, began)
         return answer
+
+    def _end(self, own: Numbering, session: Session, seq: int) -> None:
+        """Closes a session that has been replaced, once its last write has finished."""
+        own.end(session, seq)
+        if session is not own.current and not session.unfinished:
+            # Without a thread the session expires. The write's answer must not be lost for that.
+            with contextlib.suppress(RuntimeError):
+                threading.Thread(target=self._close, args=[session], daemon=True).start()
 
     async def settle(self, waiting: Waiting, deadline: float) -> None:
         """Closes each unsettled session, after its other writes, which that would leave in doubt."""

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -41,6 +42,10 @@ class Player:
                 return str(files.stat(method).size)
             case ["acquire", path, seconds]:
                 self.lease = files.lease(path, int(seconds))
+            case ["sleep", seconds]:
+                time.sleep(int(seconds))
+            case ["import", volume]:
+                files.import_entries(volume, [])
             case ["held"]:
                 return str(self.lease.held).lower()
             case ["release"]:
@@ -68,7 +73,7 @@ def addresses(name, new_cluster):
 @pytest.mark.parametrize("name", CALLS)
 def test_calls(name, addresses):
     with (
-        gridlog.Client(addresses, timeout=LONG) as files,
+        gridlog.Client(addresses, timeout=CALLS[name].get("timeout", LONG)) as files,
         gridlog.Client(addresses, timeout=LONG) as other,
     ):
         player = Player(other)

@@ -5,6 +5,7 @@ mod commands;
 mod errors;
 mod json;
 mod session;
+mod signals;
 
 use std::pin::Pin;
 use std::process::ExitCode;

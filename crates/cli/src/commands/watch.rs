@@ -10,8 +10,9 @@ use gridlog_protocol::Position;
 use serde_json::{Map, Value, json};
 
 use super::files::without_last_slash;
-use crate::common::{ConfigPath, Timeout, block_on, eprintln, interrupted};
+use crate::common::{ConfigPath, Timeout, block_on, eprintln};
 use crate::errors::{PATH_RULES, explain_failure};
+use crate::signals::interrupted;
 use crate::{escape, json};
 
 /// Print the changes at or below a path as they are committed, in log order

@@ -7,7 +7,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use gridlog_stream::{Error, Failure, Page, Streams};
 
 use super::Service;
-use crate::common::{eprintln, interrupted};
+use crate::common::eprintln;
+use crate::signals::interrupted;
 
 /// Print a position, a tab and the record on each line
 ///

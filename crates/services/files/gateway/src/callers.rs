@@ -27,7 +27,11 @@ use crate::metrics::Metrics;
 
 /// One name's unfinished calls. More are refused, not queued.
 const CALLS_AT_ONCE: usize = 8192;
-/// The same on one connection. HTTP/2 makes more wait at the caller's end.
+/// One name's watches. They are counted apart, so that idle ones cannot keep its calls out.
+const WATCHES_AT_ONCE: usize = 8192;
+/// For the same reason, a watch begins only while its name has this much memory left.
+const BYTES_KEPT_FOR_CALLS: usize = 16 << 20;
+/// Calls and watches on one connection. HTTP/2 makes more wait at the caller's end.
 pub const CALLS_ON_A_CONNECTION: u32 = 1024;
 /// A tool that connects for each call should not open a session for each.
 const LINGER: Duration = Duration::from_secs(60);
@@ -48,6 +52,8 @@ struct Upstream {
     cluster: Option<Cluster>,
     /// As [`Caller::turns`], for all of the name's connections.
     turns: Arc<()>,
+    /// The same for its watches, which `turns` leaves out.
+    watches: Arc<()>,
     connections: Arc<Semaphore>,
     memory: Budget,
     feeds: SharedFeeds,
@@ -136,6 +142,7 @@ impl Callers {
             followers: Followers::default(),
             client,
             turns: Arc::default(),
+            watches: Arc::default(),
             connections: Arc::new(Semaphore::new(self.connections_each)),
             memory: self.memory.budget_for_a_name(),
         })
@@ -157,6 +164,7 @@ impl Caller {
             metrics,
             client,
             turns: Arc::default(),
+            watches: Arc::default(),
             connections,
             memory,
             feeds,
@@ -196,6 +204,14 @@ impl Caller {
         let turn =
             Turn { _of_name: self.upstream.turns.clone(), _of_connection: self.turns.clone() };
         (self.calls_of_name() <= CALLS_AT_ONCE).then_some(turn).ok_or(Failure::Overloaded)
+    }
+
+    pub fn turn_for_watch(&self) -> Result<Turn, Failure> {
+        drop(self.memory().reserve(BYTES_KEPT_FOR_CALLS)?);
+        let turn =
+            Turn { _of_name: self.upstream.watches.clone(), _of_connection: self.turns.clone() };
+        let watches = Arc::strong_count(&self.upstream.watches) - 1;
+        (watches <= WATCHES_AT_ONCE).then_some(turn).ok_or(Failure::Overloaded)
     }
 
     fn calls_of_name(&self) -> usize {

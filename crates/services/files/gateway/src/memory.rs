@@ -5,7 +5,7 @@
 //! arrives, and for each large response until that has been written to the socket. A call that
 //! cannot reserve what it needs ends with `overloaded`.
 //!
-//! The client library keeps a request until the cluster has answered it, even if nobody is waiting
+//! The client library keeps a read until the cluster has answered it, even if nobody is waiting
 //! any more. So a call that its caller cancels runs to its end, and keeps what it has reserved.
 
 use std::pin::Pin;

@@ -242,7 +242,7 @@ impl Service {
         let (caller, pb::WatchRequest { path, after }) = (caller(&request), request.get_ref());
         // A watcher is shown nothing from outside the volume of its path.
         caller.check(Op::Stat { path }).map_err(status)?;
-        let turn = caller.turn().map_err(status)?;
+        let turn = caller.turn_for_watch().map_err(status)?;
         let namespace = Namespace::from(caller.client().with_timeout(patience(&request)));
         let watch = namespace.watch(path, after.map(Position)).await.map_err(feed::status)?;
         let feed = Feed::new(watch.sharing(caller.feeds()), caller.memory().clone(), turn);
