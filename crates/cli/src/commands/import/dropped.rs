@@ -8,8 +8,10 @@ use crate::escape;
 pub enum Reason {
     OtherKind,
     NoTarget,
+    StrayField,
     PastLimits,
     NotUtf8,
+    LostCharacter,
     TooLong,
     BadName,
     TooLarge,
@@ -34,10 +36,14 @@ impl fmt::Display for Dropped {
         let why = match self.reason {
             Reason::OtherKind => "it is not a file, a directory or a symbolic link",
             Reason::NoTarget => "the listing does not say where the link points; see --help",
+            Reason::StrayField => "only a link can have a target, and a link cannot have data",
             Reason::PastLimits => {
                 "its target is not UTF-8, or its target, data, extended attributes or time are past their limits"
             }
             Reason::NotUtf8 => "its path is not UTF-8",
+            Reason::LostCharacter => {
+                "its path has U+FFFD, which stands for a character that could not be converted; if that is the name, list it as --help shows"
+            }
             Reason::TooLong => "its path is over 4,096 bytes, or has a name of over 255",
             Reason::BadName => "its path has a name that is empty, `.` or `..`",
             Reason::TooLarge => "its size is 2^48 bytes (256 TiB) or more",
