@@ -5,19 +5,24 @@
 //!       segment-8   the newest takes the writes
 //!       newest-8    empty: it only shows that segment 8 should be there
 //!       spare-3     written beforehand or recycled, because a file that grows is slow to sync
+//!       mirror-0    on a slow disk, a copy of one of the last two commits
 //! ```
 //!
 //! A *mark* says how far a segment has been synced, and lies apart from the commits that it speaks
-//! of. A bad frame before the mark is damage, and one beyond it is a write that was never
-//! acknowledged. Sound records beyond the mark may have been acknowledged, or may be only in the
-//! cache after a failed sync, so a start copies them to a new segment before it reports them. On
-//! a full disk the copy goes to the unused pages of the same segment.
+//! of. A write is acknowledged only once a durable mark covers it, or it has a durable [`mirror`]. So a
+//! bad frame before the mark is damage, and one beyond it loses no write that was acknowledged.
+//!
+//! Sound records beyond the mark are kept, since a later mark may have been damaged. They may be only
+//! in the cache after a failed sync, so a start copies them to a new segment before it reports them.
+//! On a full disk the copy goes to the unused pages of the same segment.
 //!
 //! A *head* sums up all that came before it and lists the older segments, so any of them can be
 //! dropped once trimmed, and none can go missing unseen. If an older segment turns out to hold more than
 //! the head says, because its damage has passed, a start writes that again too.
 
+mod false_alarm;
 mod ledger;
+mod mirror;
 mod overlap;
 mod recovery;
 mod scan;
@@ -37,6 +42,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::ledger::{Ledger, Place, Summary};
+use self::mirror::Mirrors;
 use self::overlap::Overlap;
 pub use self::segment::VoteLogOwner;
 use self::segment::{Entry, Head, Name, Segment, Tail, frame_bytes};
@@ -104,12 +110,19 @@ pub struct VoteLog<F: Fs> {
     unusable: Vec<String>,
     spares: Spares<F>,
     overlap: Option<Overlap<F::File>>,
+    mirrors: Mirrors<F::File>,
+    /// Whether the last sync included a mirror of its commit.
+    is_mirrored: bool,
     /// How large the next commits may be: about the largest of the last few.
     commit_bytes: u64,
     /// Empty between calls, unless the disk has no room at all.
     backlog: VecDeque<DiskJob>,
     /// The last write that awaits a sync.
     staged: Option<Ticket>,
+    /// The last write that is synced, if its mark awaits the next sync.
+    unmarked: Option<Ticket>,
+    /// The last write whose mark or mirror is durable, if it has yet to be acknowledged.
+    marked: Option<Ticket>,
     written_since_tending: bool,
     /// See [`leave_room_for_file`](Self::leave_room_for_file).
     neighbours_file_bytes: u64,
@@ -186,9 +199,13 @@ impl<F: Fs> VoteLog<F> {
             newest: found.newest,
             unusable: found.unusable,
             overlap: None,
+            mirrors: Mirrors::new(),
+            is_mirrored: false,
             commit_bytes: 0,
             backlog: VecDeque::new(),
             staged: None,
+            unmarked: None,
+            marked: None,
             written_since_tending: false,
             neighbours_file_bytes: 0,
             most_slots: space::MAX_UNTRIMMED_SLOTS,
@@ -204,9 +221,24 @@ impl<F: Fs> VoteLog<F> {
         Ok((log, found.recovered))
     }
 
-    /// Does the jobs in order, with one sync for each unbroken run of writes. If even the reserve
-    /// is used up they wait, and a later call or [`tend`](Self::tend) reports them.
+    /// Does the jobs in order, with one sync for each unbroken run of writes, and one more if the
+    /// last needs its mark. If even the reserve is used up they wait, and a later call or [`tend`](Self::tend)
+    /// reports them.
     pub fn run(
+        &mut self,
+        jobs: impl IntoIterator<Item = DiskJob>,
+    ) -> Result<Vec<DiskEvent>, VoteLogError> {
+        let mut events = self.run_pipelined(jobs)?;
+        if self.has_unmarked_write() {
+            self.sync()?;
+        }
+        events.extend(self.acknowledge());
+        Ok(events)
+    }
+
+    /// As [`run`](Self::run), but leaves the last mark to the sync of the next commit, and so leaves
+    /// the last writes unacknowledged. If no more writes are waiting, call `run` next.
+    pub fn run_pipelined(
         &mut self,
         jobs: impl IntoIterator<Item = DiskJob>,
     ) -> Result<Vec<DiskEvent>, VoteLogError> {
@@ -235,18 +267,24 @@ impl<F: Fs> VoteLog<F> {
         Ok(events)
     }
 
+    /// Whether a write has been synced, and needs one more sync before it is acknowledged.
+    pub fn has_unmarked_write(&self) -> bool {
+        self.unmarked.is_some()
+    }
+
     /// Does what no vote should wait for: recycles trimmed segments, prepares part of the next,
-    /// watches the free space, and makes the last mark durable once writes pause. Call it after
+    /// watches the free space, and does the deferred syncs once writes pause. Call it after
     /// passing on the events of each [`run`](Self::run), and some ten times a second when idle.
     pub fn tend(&mut self) -> Result<Vec<DiskEvent>, VoteLogError> {
         self.leave_trimmed_segment()?;
         self.begin_overlap_if_due()?;
         self.recycle()?;
-        let mut events = self.run([])?;
+        let mut events = if self.backlog.is_empty() { Vec::new() } else { self.run([])? };
         let is_idle = !std::mem::take(&mut self.written_since_tending);
         if is_idle && self.owes_a_sync() {
             self.sync()?;
         }
+        events.extend(self.acknowledge());
         self.spares.shed(is_idle, self.is_short_of_space()?)?;
         self.yield_next_segment()?;
         self.spares.prepare(self.next_segment_due_bytes())?;
@@ -254,12 +292,12 @@ impl<F: Fs> VoteLog<F> {
         Ok(events)
     }
 
-    /// Makes the last mark durable, so that damage to the last commit cannot pass for a torn write.
+    /// Does the deferred syncs, so that the next start has nothing to copy.
     pub fn close(mut self) -> Result<(), VoteLogError> {
         while self.owes_a_sync() {
             self.sync()?;
         }
-        Ok(())
+        Ok(mirror::remove(&self.fs)?)
     }
 
     fn active(&mut self) -> Option<&mut Segment<F::File>> {
@@ -289,9 +327,16 @@ impl<F: Fs> VoteLog<F> {
         Ok(())
     }
 
+    /// Syncs the staged writes, and acknowledges those whose mark or mirror shared that sync.
     fn commit(&mut self) -> io::Result<Option<DiskEvent>> {
         self.sync_staged()?;
-        Ok(self.staged.take().map(DiskEvent::Synced))
+        let synced = if self.is_mirrored { &mut self.marked } else { &mut self.unmarked };
+        *synced = self.staged.take().or(*synced);
+        Ok(self.acknowledge())
+    }
+
+    fn acknowledge(&mut self) -> Option<DiskEvent> {
+        self.marked.take().map(DiskEvent::Synced)
     }
 
     fn sync_staged(&mut self) -> io::Result<()> {
@@ -315,15 +360,22 @@ impl<F: Fs> VoteLog<F> {
     /// Commits the staged records. All else that awaits a sync gets one at the same time.
     fn sync(&mut self) -> io::Result<()> {
         let is_renaming = self.overlap.as_ref().is_some_and(Overlap::is_renaming);
+        let mut copies = self.should_mirror().then(Vec::new);
         let previous = self.overlap.as_mut().map(|overlap| &mut overlap.previous);
         let mut open = Vec::new();
         for segment in self.segments.get_mut(&self.newest).into_iter().chain(previous) {
-            open.push((segment.write_commit()?, segment));
+            open.push((segment.write_commit(copies.as_mut())?, segment));
         }
         let (spares, has_unsynced_names) = self.spares.unsynced();
-        let files = Vec::from_iter(open.iter().map(|(_, segment)| &segment.file).chain(spares));
-        self.fs.sync_together(&files, is_renaming || has_unsynced_names)?;
+        let mut files = Vec::from_iter(open.iter().map(|(_, segment)| &segment.file).chain(spares));
+        let mirror = self.mirrors.write(&self.fs, &copies.unwrap_or_default())?;
+        files.extend(mirror.as_ref().map(|it| it.file));
+        let has_new_mirror = mirror.as_ref().is_some_and(|it| it.is_new);
+        self.fs.sync_together(&files, is_renaming || has_unsynced_names || has_new_mirror)?;
+        self.is_mirrored = mirror.is_some();
         self.spares.on_synced();
+        // If that write lies in a segment that has been closed since, the next head covers it.
+        self.marked = self.unmarked.take().or(self.marked);
         open.into_iter().try_for_each(|(has_commit, segment)| segment.on_synced(has_commit))?;
         self.advance_overlap()
     }
@@ -406,6 +458,9 @@ impl<F: Fs> VoteLog<F> {
         let is_copied = self.is_full()? && self.reopen_newest(tail, &all)?
             || self.begin_segment(&votes, 0)?
             || self.reopen_newest(tail, &all)?;
+        if is_copied {
+            mirror::remove(&self.fs)?;
+        }
         if is_copied || all.is_empty() { Ok(()) } else { Err(VoteLogError::NoRoom) }
     }
 
