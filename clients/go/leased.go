@@ -36,7 +36,8 @@ func (all *leased) pathsOf(l *Lease) (paths []string, changes int) {
 	return slices.Clone(l.paths), l.changes
 }
 
-// deleting comes before a delete, which may be nil. done takes its outcome.
+// deleting comes before a delete, which may be nil, and gives a recursive one the tokens of the leases
+// below its path. done takes its outcome.
 func (all *leased) deleting(q *pb.DeleteRequest) (done func(error)) {
 	told := []func(error){all.removing(q.GetToken())}
 	if q.GetRecursive() {
@@ -44,6 +45,7 @@ func (all *leased) deleting(q *pb.DeleteRequest) (done func(error)) {
 		below := all.moves(q.Path, q.Path, 0)
 		all.mu.Unlock()
 		for _, m := range below {
+			q.LeaseTokens = append(q.LeaseTokens, m.lease.Token)
 			told = append(told, all.removing(m.lease.Token))
 		}
 	}

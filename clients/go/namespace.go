@@ -30,6 +30,9 @@ type If struct {
 	ID uint64
 	// Follow makes SetAttr reach the file that has Token, even after renames.
 	Follow bool
+	// BreakLeases makes DeleteAll and Purge end other clients' leases below the entry, which
+	// otherwise give ErrLeaseHeld. This client's own end in any case.
+	BreakLeases bool
 }
 
 // RenameOptions may be left zero, and the rename then fails if the new name is taken.

@@ -41,7 +41,7 @@ func setAttrRequest(path string, a Attrs, only If) *pb.SetAttrRequest {
 
 func deleteRequest(path string, only If, recursive bool) *pb.DeleteRequest {
 	return &pb.DeleteRequest{
-		Path: path, Recursive: recursive,
+		Path: path, Recursive: recursive, BreakLeases: only.BreakLeases,
 		IfId: given(only.ID), IfVersion: given(only.Version), Token: given(only.Token),
 	}
 }

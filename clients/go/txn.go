@@ -3,7 +3,8 @@ package gridlog
 import (
 	"context"
 	"fmt"
-	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"gridlog/pb"
 )
@@ -90,10 +91,11 @@ func (c *Client) Commit(ctx context.Context, t *Txn) ([]*pb.TxnResult, error) {
 		return nil, t.err
 	}
 	var told []func(error)
-	for _, op := range t.ops {
+	// The copy gets the tokens of the leases that are held now.
+	q := proto.CloneOf(&pb.TxnRequest{Ops: t.ops})
+	for _, op := range q.Ops {
 		told = append(told, c.leased.deleting(op.GetDelete()), c.leased.renaming(op.GetRename()))
 	}
-	q := &pb.TxnRequest{Ops: slices.Clone(t.ops)}
 	answer, err := write(ctx, c, pb.NamespaceClient.Txn, q, &q.Identity)
 	if failure := answer.GetFailure(); failure != nil {
 		err = &StepError{Index: int(failure.Index), Err: Code(failure.Error).because(failure.Message)}

@@ -1392,7 +1392,12 @@ type DeleteRequest struct {
 	// Delete all that is below it too.
 	Recursive bool `protobuf:"varint,6,opt,name=recursive,proto3" json:"recursive,omitempty"`
 	// With `recursive`: keep it out of the volume's trash.
-	Permanent     bool `protobuf:"varint,7,opt,name=permanent,proto3" json:"permanent,omitempty"`
+	Permanent bool `protobuf:"varint,7,opt,name=permanent,proto3" json:"permanent,omitempty"`
+	// With `recursive`: the tokens of the caller's own leases below it, which end. Any other lease that
+	// lives there gives `lease_held`.
+	LeaseTokens []uint64 `protobuf:"varint,8,rep,packed,name=lease_tokens,json=leaseTokens,proto3" json:"lease_tokens,omitempty"`
+	// With `recursive`: end every lease below it, whoever holds it.
+	BreakLeases   bool `protobuf:"varint,9,opt,name=break_leases,json=breakLeases,proto3" json:"break_leases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1477,20 @@ func (x *DeleteRequest) GetRecursive() bool {
 func (x *DeleteRequest) GetPermanent() bool {
 	if x != nil {
 		return x.Permanent
+	}
+	return false
+}
+
+func (x *DeleteRequest) GetLeaseTokens() []uint64 {
+	if x != nil {
+		return x.LeaseTokens
+	}
+	return nil
+}
+
+func (x *DeleteRequest) GetBreakLeases() bool {
+	if x != nil {
+		return x.BreakLeases
 	}
 	return false
 }
@@ -2628,10 +2647,12 @@ type CollectSetRequest struct {
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// A volume.
 	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	// Turning it off forgets all dead files.
+	// Turning it off gives `not_empty` while deleted files have yet to be collected.
 	On bool `protobuf:"varint,3,opt,name=on,proto3" json:"on,omitempty"`
 	// Report the former data of each file that is given other data, too.
-	Overwrites    bool `protobuf:"varint,4,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
+	Overwrites bool `protobuf:"varint,4,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
+	// Turn it off even then, and forget those files.
+	Force         bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2690,6 +2711,13 @@ func (x *CollectSetRequest) GetOn() bool {
 func (x *CollectSetRequest) GetOverwrites() bool {
 	if x != nil {
 		return x.Overwrites
+	}
+	return false
+}
+
+func (x *CollectSetRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
 	}
 	return false
 }
@@ -4662,7 +4690,7 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x05_dataB\x05\n" +
 	"\x03_id\"+\n" +
 	"\x0fSetAttrResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x8d\x02\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xd3\x02\n" +
 	"\rDeleteRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\"\n" +
@@ -4671,7 +4699,9 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\x04H\x01R\x05token\x88\x01\x01\x12\x18\n" +
 	"\x05if_id\x18\x05 \x01(\x04H\x02R\x04ifId\x88\x01\x01\x12\x1c\n" +
 	"\trecursive\x18\x06 \x01(\bR\trecursive\x12\x1c\n" +
-	"\tpermanent\x18\a \x01(\bR\tpermanentB\r\n" +
+	"\tpermanent\x18\a \x01(\bR\tpermanent\x12!\n" +
+	"\flease_tokens\x18\b \x03(\x04R\vleaseTokens\x12!\n" +
+	"\fbreak_leases\x18\t \x01(\bR\vbreakLeasesB\r\n" +
 	"\v_if_versionB\b\n" +
 	"\x06_tokenB\b\n" +
 	"\x06_if_id\"\x10\n" +
@@ -4767,14 +4797,15 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\",\n" +
 	"\x10UndeleteResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x89\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x9f\x01\n" +
 	"\x11CollectSetRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02on\x18\x03 \x01(\bR\x02on\x12\x1e\n" +
 	"\n" +
 	"overwrites\x18\x04 \x01(\bR\n" +
-	"overwrites\"\x14\n" +
+	"overwrites\x12\x14\n" +
+	"\x05force\x18\x05 \x01(\bR\x05force\"\x14\n" +
 	"\x12CollectSetResponse\"\x7f\n" +
 	"\x12CollectListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +

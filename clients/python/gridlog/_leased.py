@@ -36,14 +36,14 @@ class LeasedFiles:
 
     @contextlib.contextmanager
     def deleting(self, request: pb.DeleteRequest) -> Iterator[None]:
-        tokens = [request.token]
+        """Surrounds a delete. It gives a recursive one the tokens of the leases below its path."""
         if request.recursive:
             with self._lock:
                 for token, file in self._by_token.items():
                     if any(it.startswith(f"{request.path}/") for it in file.paths):
-                        tokens.append(token)
+                        request.lease_tokens.append(token)
         with contextlib.ExitStack() as stack:
-            for token in tokens:
+            for token in [request.token, *request.lease_tokens]:
                 stack.enter_context(self.removing(token))
             yield
 

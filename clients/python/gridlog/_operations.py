@@ -90,6 +90,7 @@ class Operations:
         *,
         recursive: bool = False,
         permanent: bool = False,
+        break_leases: bool = False,
         if_id: int | None = None,
         if_version: int | None = None,
         token: int | None = None,
@@ -97,12 +98,14 @@ class Operations:
         """Removes a file, a link or an empty directory.
 
         With `recursive` it removes a whole subtree at once, and `permanent` keeps that out of the trash.
+        This client's leases in the subtree end. Any other raises `LeaseHeld`, unless `break_leases`.
         """
         request = build(
             pb.DeleteRequest,
             path=path,
             recursive=recursive,
             permanent=permanent,
+            break_leases=break_leases,
             if_id=if_id,
             if_version=if_version,
             token=token,
@@ -188,12 +191,18 @@ class Operations:
         """Brings an entry back to a free path in its volume, with all that was below it."""
         await self._write("Undelete", build(pb.UndeleteRequest, id=id, to=to))
 
-    async def set_collection(self, volume: str, on: bool, *, overwrites: bool = False) -> None:
-        """Makes a volume report the files that have gone for good. Turning it off forgets them all.
+    async def set_collection(
+        self, volume: str, on: bool, *, overwrites: bool = False, force: bool = False
+    ) -> None:
+        """Makes a volume report the files that have gone for good.
 
         With `overwrites` it also reports the former data of each file that is given other data.
+        Turning it off raises `NotEmpty` while deleted files have yet to be collected. With `force` it
+        forgets those.
         """
-        request = build(pb.CollectSetRequest, path=volume, on=on, overwrites=overwrites)
+        request = build(
+            pb.CollectSetRequest, path=volume, on=on, overwrites=overwrites, force=force
+        )
         await self._write("CollectSet", request)
 
     async def dead_page(

@@ -28,17 +28,32 @@ pub fn explain(error: Error, op: Op<'_>, cluster: &Cluster) -> String {
         Error::Rejected(api::Error::Invalid) => {
             why_invalid(op).unwrap_or_else(|| error.to_string())
         }
-        Error::Rejected(api::Error::NotEmpty) if matches!(op, Op::RemoveAll { .. }) => {
-            format!(
-                "if the volume keeps a trash, only a permanent delete removes it whole; {STOP_COLLECTING}"
-            )
-        }
-        Error::Rejected(api::Error::NotEmpty) if matches!(op, Op::Remove { path, .. } if path.rfind('/') == Some(0)) =>
-        {
-            format!("{error}; {STOP_COLLECTING}")
-        }
+        Error::Rejected(rejected) => why_refused(rejected, op).unwrap_or_else(|| error.to_string()),
         _ => error.to_string(),
     }
+}
+
+/// What stands in the way of a write that would destroy more than it names.
+fn why_refused(error: api::Error, op: Op<'_>) -> Option<String> {
+    Some(match (error, op.general()) {
+        (api::Error::NotEmpty, Op::RemoveAll { .. }) => format!(
+            "if the volume keeps a trash, only a permanent delete removes it whole; {STOP_COLLECTING}"
+        ),
+        (api::Error::NotEmpty, Op::Remove { path, .. }) if path.rfind('/') == Some(0) => {
+            format!("{error}, or its trash is not; {STOP_COLLECTING}")
+        }
+        (api::Error::NotEmpty, Op::CollectSet { .. }) => {
+            "deleted files have yet to be collected: set the trash's term to 0, collect, and try \
+             again; or force it, which leaves their contents in the store"
+                .into()
+        }
+        (api::Error::LeaseHeld, Op::RemoveAll { .. }) => {
+            "it or a file below it is leased: give the token, wait for the lease to end, or break \
+             the leases below it"
+                .into()
+        }
+        _ => return None,
+    })
 }
 
 pub fn explain_step(failure: api::StepError) -> String {

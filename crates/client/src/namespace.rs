@@ -4,11 +4,13 @@ use std::borrow::Borrow;
 use std::time::Duration;
 
 use gridlog_metadata::api::{
-    self, Answer, Attributes, Collection, DeadPage, Details, Entry, Fields, FullEntry, Guard, Kind,
-    Op, Quota, Receipt, Redirect, Reply, StepAnswer, StepError, TrashPage, Txn,
+    self, Answer, Attributes, Collection, DeadPage, Details, EndedLeases, Entry, Fields, FullEntry,
+    Guard, Kind, Op, Quota, Receipt, Redirect, Reply, StepAnswer, StepError, TrashPage, Txn,
 };
 use gridlog_protocol::wire::frontend::NO_FLOOR;
-use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
+use gridlog_protocol::{
+    LogFormat, MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec,
+};
 
 use crate::routing::{self, CallerNumber, Limits, Operation, RouteCache, Step};
 use crate::{Call, Client, Failure, Identity};
@@ -161,6 +163,9 @@ impl Namespace {
             }
             let (op, deadline) = (op.borrow(), now() + terms.timeout);
             let result = match self.sole_partition(*op, terms.number) {
+                _ if op.steps().any(|step| step.needs_format_5()) => {
+                    Box::pin(self.run_in_any_format(*op, &terms, deadline)).await?
+                }
                 Some(partition) => match self.attempt(*op, &terms, partition, deadline).await {
                     Ok(result) if routing::is_outcome(&result) => result,
                     other => self.follow(other, *op, &terms, partition, deadline).await?,
@@ -174,6 +179,29 @@ impl Namespace {
                 _ => Err(Error::Unreadable),
             }
         }
+    }
+
+    /// Format 4 has none of the refusals that such a write overrides, so there its general form is sent.
+    async fn run_in_any_format(
+        &self,
+        op: Op<'_>,
+        terms: &Terms,
+        deadline: Time,
+    ) -> Result<Vec<u8>, Failure> {
+        if self.client.format() < Some(LogFormat::V5) {
+            // A client that is new, or has been idle, learns the membership by making a request.
+            let any_read = Op::Holders { path: op.path() };
+            self.run(self.operation(any_read, None, deadline), terms).await?;
+        }
+        let steps = Txn::from_iter(
+            op.steps().map(|it| if it.needs_format_5() { it.general() } else { it }),
+        );
+        let op = match op {
+            _ if self.client.format().is_none_or(|it| it >= LogFormat::V5) => op,
+            Op::Txn { .. } => steps.op(),
+            _ => op.general(),
+        };
+        self.run(self.operation(op, terms.number, deadline), terms).await
     }
 
     /// Where the first attempt goes, if that is all there is to sending it.
@@ -335,6 +363,16 @@ impl Namespace {
             .map(drop)
     }
 
+    /// The same, and ends these leases below it. [`delete_all`](Self::delete_all) is refused while any lives.
+    pub async fn delete_all_ending(
+        &self,
+        path: &str,
+        leases: EndedLeases<'_>,
+    ) -> Result<(), Error> {
+        let delete = Op::RemoveAll { path, guard: Guard::default(), is_permanent: false };
+        self.execute(delete.ending_leases(leases)).await.map(drop)
+    }
+
     /// Swaps two entries, which may be directories.
     pub async fn exchange(&self, from: &str, to: &str) -> Result<(), Error> {
         let (guard, to_guard) = Default::default();
@@ -361,7 +399,8 @@ impl Namespace {
         self.execute(Op::Undelete { to, id }).await.map(drop)
     }
 
-    /// Makes a volume report its dead files. `None` stops that, and forgets them all.
+    /// Makes a volume report its dead files. `None` stops that, once all have been collected.
+    /// [`Op::CollectAbandon`] stops it at once.
     pub async fn collect_set(
         &self,
         volume: &str,

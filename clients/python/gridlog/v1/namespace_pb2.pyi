@@ -266,7 +266,7 @@ class SetAttrResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("identity", "path", "if_version", "token", "if_id", "recursive", "permanent")
+    __slots__ = ("identity", "path", "if_version", "token", "if_id", "recursive", "permanent", "lease_tokens", "break_leases")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -274,6 +274,8 @@ class DeleteRequest(_message.Message):
     IF_ID_FIELD_NUMBER: _ClassVar[int]
     RECURSIVE_FIELD_NUMBER: _ClassVar[int]
     PERMANENT_FIELD_NUMBER: _ClassVar[int]
+    LEASE_TOKENS_FIELD_NUMBER: _ClassVar[int]
+    BREAK_LEASES_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     if_version: int
@@ -281,7 +283,9 @@ class DeleteRequest(_message.Message):
     if_id: int
     recursive: bool
     permanent: bool
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ..., recursive: _Optional[bool] = ..., permanent: _Optional[bool] = ...) -> None: ...
+    lease_tokens: _containers.RepeatedScalarFieldContainer[int]
+    break_leases: bool
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ..., recursive: _Optional[bool] = ..., permanent: _Optional[bool] = ..., lease_tokens: _Optional[_Iterable[int]] = ..., break_leases: _Optional[bool] = ...) -> None: ...
 
 class DeleteResponse(_message.Message):
     __slots__ = ()
@@ -460,16 +464,18 @@ class UndeleteResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class CollectSetRequest(_message.Message):
-    __slots__ = ("identity", "path", "on", "overwrites")
+    __slots__ = ("identity", "path", "on", "overwrites", "force")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     ON_FIELD_NUMBER: _ClassVar[int]
     OVERWRITES_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     on: bool
     overwrites: bool
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., on: _Optional[bool] = ..., overwrites: _Optional[bool] = ...) -> None: ...
+    force: bool
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., on: _Optional[bool] = ..., overwrites: _Optional[bool] = ..., force: _Optional[bool] = ...) -> None: ...
 
 class CollectSetResponse(_message.Message):
     __slots__ = ()

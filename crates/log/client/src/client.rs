@@ -10,11 +10,12 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::NO_FLOOR;
-use gridlog_protocol::{ClientId, MachineId, Participants, PartitionId, Route};
+use gridlog_protocol::{ClientId, LogFormat, MachineId, Participants, PartitionId, Route};
 use slab::Slab;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Sleep, sleep, timeout_at};
 
+use crate::core::Directory;
 use crate::pipeline::CLOSE_TIMEOUT;
 use crate::{
     Call, ClusterWith, Failure, Identity, OpenedSession, Options, Pipeline, Routes, Token,
@@ -39,7 +40,8 @@ pub struct Client {
     jobs: mpsc::UnboundedSender<Job>,
     /// Bounds the queue. A job takes a permit, which the worker gives back when the job leaves.
     room: Arc<Semaphore>,
-    machine: Option<MachineId>,
+    /// `None` for a client that has no cluster.
+    directory: Option<Arc<Directory>>,
     timeout: Duration,
     is_impatient: bool,
     retries_refusals: bool,
@@ -65,12 +67,13 @@ impl Client {
     pub fn new(cluster: &ClusterWith<impl Routes>, options: Options) -> Client {
         let (jobs, inbox) = mpsc::unbounded_channel();
         let room = Arc::new(Semaphore::new(options.window.clamp(QUEUED_JOBS, u32::MAX as usize)));
-        let (machine, routes) = (cluster.directory().machine, Arc::new(cluster.routes().clone()));
+        let (directory, routes) =
+            (Some(cluster.directory().clone()), Arc::new(cluster.routes().clone()));
         let (timeout, retries_refusals) = (options.timeout, options.retry_refusals);
         let client = Client {
             jobs,
             room: room.clone(),
-            machine,
+            directory,
             timeout,
             is_impatient: false,
             retries_refusals,
@@ -105,7 +108,7 @@ impl Client {
             Client {
                 jobs,
                 room,
-                machine: None,
+                directory: None,
                 timeout,
                 is_impatient: false,
                 retries_refusals: false,
@@ -141,7 +144,12 @@ impl Client {
 
     /// The state machine that its connections ask for.
     pub fn machine(&self) -> Option<MachineId> {
-        self.machine
+        self.directory.as_ref()?.machine
+    }
+
+    /// The log's format, as of the latest membership that this process has learned.
+    pub fn format(&self) -> Option<LogFormat> {
+        Some(self.directory.as_ref()?.membership()?.format)
     }
 
     /// The cache of routes of its cluster, if that is an `R`.

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::LogFormat;
+
 /// A half-open range of byte strings, in lexicographic order. It is never empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyRange<'a> {
@@ -28,6 +30,7 @@ pub struct Locks {
     /// Where each range's start and end are in `keys`. An empty end means that there is none.
     ranges: Vec<(Range<usize>, Range<usize>)>,
     is_estimate: bool,
+    format: Option<LogFormat>,
 }
 
 impl Locks {
@@ -114,6 +117,19 @@ impl Locks {
     #[inline]
     pub fn is_estimate(&self) -> bool {
         self.is_estimate
+    }
+
+    /// The format in which the command was logged. A command must keep the keys that it had in each
+    /// format, since they decide what waits. It is the latest unless one has been set.
+    #[inline]
+    pub fn format(&self) -> LogFormat {
+        self.format.unwrap_or(LogFormat::LATEST)
+    }
+
+    /// Clearing the buffer keeps the format.
+    #[inline]
+    pub fn set_format(&mut self, format: LogFormat) {
+        self.format = Some(format);
     }
 }
 

@@ -15,8 +15,14 @@ pub enum CollectCommand {
         #[arg(long)]
         overwrites: bool,
     },
-    /// Stop that, and forget all the volume's dead files
-    Off(Target),
+    /// Stop that, once all that has been deleted has been collected
+    Off {
+        #[command(flatten)]
+        target: Target,
+        /// Stop at once. The contents of the files that were not collected stay in the store
+        #[arg(long)]
+        force: bool,
+    },
     /// Show the dead files that have not been forgotten
     ///
     /// Each has a line `file ID SIZE DATA` or `overwrite ID SIZE DATA`. A line `receipt RECEIPT`
@@ -44,7 +50,10 @@ impl CollectCommand {
                 let collection = Some(Collection::with_overwrites(overwrites));
                 target.with(|path| Op::CollectSet { path, collection })
             }
-            CollectCommand::Off(ref target) => {
+            CollectCommand::Off { ref target, force: true } => {
+                target.with(|path| Op::CollectAbandon { path })
+            }
+            CollectCommand::Off { ref target, force: false } => {
                 target.with(|path| Op::CollectSet { path, collection: None })
             }
             CollectCommand::List { ref target, min_age: min_age_s } => {

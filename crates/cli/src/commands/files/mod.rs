@@ -107,6 +107,9 @@ pub enum Command {
         /// Keep it out of the volume's trash
         #[arg(long, requires = "recursive")]
         permanent: bool,
+        /// Delete the files below it even if they are leased
+        #[arg(long, requires = "recursive")]
+        break_leases: bool,
         #[command(flatten)]
         guard: GuardArgs,
     },
@@ -314,8 +317,19 @@ impl Command {
                 let (guard, to_guard) = (guard.into(), to_guard.into());
                 (Op::Move { from, to: without_last_slash(to), replace, guard, to_guard }, timeout)
             }
-            Command::Rm { ref target, recursive: true, permanent: is_permanent, guard, .. } => {
-                target.with(|path| Op::RemoveAll { path, guard: guard.into(), is_permanent })
+            Command::Rm {
+                ref target,
+                recursive: true,
+                permanent: is_permanent,
+                break_leases,
+                guard,
+                ..
+            } => {
+                let leases =
+                    if break_leases { api::EndedLeases::All } else { api::EndedLeases::NONE };
+                target.with(|path| {
+                    Op::RemoveAll { path, guard: guard.into(), is_permanent }.ending_leases(leases)
+                })
             }
             Command::Rm { ref target, guard, .. } => {
                 target.with(|path| Op::Remove { path, guard: guard.into() })

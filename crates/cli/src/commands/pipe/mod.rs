@@ -47,7 +47,7 @@ Operations, and their fields (? is optional):
   create         path size? data? ATTRIBUTES
   symlink        path target ATTRIBUTES
   set_attr       path size? data? ATTRIBUTES if_id? if_version? token? id?
-  delete         path recursive? permanent? if_id? if_version? token?
+  delete         path recursive? permanent? lease_tokens? break_leases? if_id? if_version? token?
   rename         from to replace? exchange? if_id? if_version? token? to_if_id? to_if_version? to_token?
   stat           path full?
   list           path after? limit? full?
@@ -62,7 +62,7 @@ Operations, and their fields (? is optional):
   trash_set      path keep_s
   trash_list     path after? limit?
   undelete       id to
-  collect_set    path on overwrites?
+  collect_set    path on overwrites? force?
   collect_list   path min_age_s? after? limit?   gives dead files and a `receipt`, which is the next `after`
   collect_forget path receipt
   open_session   gives a `client`. A write with `client` and `seq` (from 1) runs at most once,

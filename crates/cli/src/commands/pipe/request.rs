@@ -4,7 +4,8 @@ use std::io::BufReader;
 
 use gridlog_client::Identity;
 use gridlog_metadata::api::{
-    Collection, Fields, Guard, Kind, LeaseAction, MAX_NUMBER, Op, Txn, Xattrs, volume_of,
+    Collection, EndedLeases, Fields, Guard, Kind, LeaseAction, LeaseTokens, MAX_NUMBER, Op, Txn,
+    Xattrs, volume_of,
 };
 use gridlog_protocol::{ClientId, Seq};
 use serde::{Deserialize, Deserializer, de};
@@ -18,6 +19,10 @@ pub struct Line {
     /// The `id` of a leased file that the write follows.
     followed: Option<u64>,
     pub identity: Option<Identity>,
+}
+
+fn lease_tokens<'a, D: Deserializer<'a>>(from: D) -> Result<LeaseTokens, D::Error> {
+    Ok(Option::<Vec<u64>>::deserialize(from)?.into_iter().flatten().collect())
 }
 
 /// Unknown fields are refused, because a misspelt `if_version` must not become a blind write.
@@ -50,6 +55,9 @@ enum Request {
         path: String,
         recursive: Option<bool>,
         permanent: Option<bool>,
+        #[serde(default, deserialize_with = "lease_tokens")]
+        lease_tokens: LeaseTokens,
+        break_leases: Option<bool>,
         if_id: Option<u64>,
         if_version: Option<u64>,
         token: Option<u64>,
@@ -134,6 +142,7 @@ enum Request {
         path: String,
         on: bool,
         overwrites: Option<bool>,
+        force: Option<bool>,
     },
     CollectList {
         path: String,
@@ -207,6 +216,11 @@ impl Line {
             Request::Delete { permanent: Some(true), recursive: None | Some(false), .. } => {
                 Err("`permanent` goes with `recursive`".into())
             }
+            Request::Delete {
+                lease_tokens, break_leases, recursive: None | Some(false), ..
+            } if *break_leases == Some(true) || lease_tokens.ended() != EndedLeases::NONE => {
+                Err("`lease_tokens` and `break_leases` go with `recursive`".into())
+            }
             Request::Undelete { path: Some(path), to, .. } if volume_of(path) != volume_of(to) => {
                 Err("an entry comes back in its own volume; rename it afterwards".into())
             }
@@ -240,11 +254,26 @@ impl Line {
                 let guard = Guard { if_id, if_version, token };
                 Op::Update { path, fields: self.fields(size, data), guard }
             }
-            Request::Delete { ref path, recursive, permanent, if_id, if_version, token } => {
+            Request::Delete {
+                ref path,
+                recursive,
+                permanent,
+                ref lease_tokens,
+                break_leases,
+                if_id,
+                if_version,
+                token,
+            } => {
                 let guard = Guard { if_id, if_version, token };
+                let leases = if break_leases == Some(true) {
+                    EndedLeases::All
+                } else {
+                    lease_tokens.ended()
+                };
                 match recursive {
                     Some(true) => {
                         Op::RemoveAll { path, guard, is_permanent: permanent == Some(true) }
+                            .ending_leases(leases)
                     }
                     _ => Op::Remove { path, guard },
                 }
@@ -300,7 +329,10 @@ impl Line {
             Request::TrashSet { ref path, keep_s } => Op::TrashSet { path, keep_s },
             Request::TrashList { ref path, after, limit } => Op::TrashList { path, after, limit },
             Request::Undelete { id, ref to, .. } => Op::Undelete { to, id },
-            Request::CollectSet { ref path, on, overwrites } => {
+            Request::CollectSet { ref path, on: false, force: Some(true), .. } => {
+                Op::CollectAbandon { path }
+            }
+            Request::CollectSet { ref path, on, overwrites, .. } => {
                 let collection = Collection::with_overwrites(overwrites == Some(true));
                 Op::CollectSet { path, collection: on.then_some(collection) }
             }

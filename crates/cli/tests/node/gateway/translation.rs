@@ -101,6 +101,8 @@ async fn call(
                 DeleteRequest {
                     recursive: false,
                     permanent: false,
+                    lease_tokens: vec![],
+                    break_leases: false,
                     identity,
                     path,
                     if_id,

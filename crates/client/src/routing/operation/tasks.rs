@@ -142,7 +142,9 @@ impl Operation {
                 [Path::parse(from).ok(), parent(to)]
             }
             Op::Exchange { from, to, .. } => [Path::parse(from).ok(), Path::parse(to).ok()],
-            Op::RemoveAll { path, .. } => [Path::parse(path).ok(), None],
+            Op::RemoveAll { path, .. } | Op::RemoveLeased { path, .. } => {
+                [Path::parse(path).ok(), None]
+            }
             Op::Check { .. } => [None, None],
             op => [parent(op.path()), None],
         });

@@ -66,6 +66,7 @@ impl LockQueue {
         for queued in is_sound.then_some(commands)? {
             let (position, is_blocked) = (queued.position(), queued.stage == Stage::Blocked);
             locks.clear();
+            locks.set_format(queued.arrival.at.format);
             (S::PARTS.transactions.locks)(
                 &queued.command,
                 queued.kind == Kind::Transaction,

@@ -52,6 +52,7 @@ impl<S: StateMachine> Partition<S> {
         if queue.has_number_of(arrival) {
             return sink.answer(arrival, Err(Refusal::Again));
         }
+        sink.out.locks.set_format(arrival.at.format);
         let mut conflicts = |clear: fn(&mut Locks)| {
             clear(&mut sink.out.locks);
             (S::PARTS.transactions.locks)(command, false, &mut sink.out.locks);
@@ -94,6 +95,7 @@ impl<S: StateMachine> Participant<'_, '_, S> {
         let (arrival, kind) = (&queued.arrival, queued.kind);
         let (position, mut locks) = (queued.position(), std::mem::take(&mut self.sink.out.locks));
         locks.clear();
+        locks.set_format(arrival.at.format);
         (S::PARTS.transactions.locks)(&queued.command, kind == Kind::Transaction, &mut locks);
         let is_free = self.queue.would_be_free(kind, position, &locks);
         if queued.is_first() && self.partition.answer_without_running(arrival, self.sink) {

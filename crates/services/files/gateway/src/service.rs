@@ -139,10 +139,11 @@ impl Service {
         &self,
         request: Request<pb::CollectSetRequest>,
     ) -> Reply<pb::CollectSetResponse> {
-        let pb::CollectSetRequest { identity, ref path, on, overwrites } = *request.get_ref();
-        let op = Op::CollectSet {
-            path,
-            collection: on.then(|| Collection::with_overwrites(overwrites)),
+        let pb::CollectSetRequest { identity, ref path, on, overwrites, force } =
+            *request.get_ref();
+        let op = match on.then(|| Collection::with_overwrites(overwrites)) {
+            None if force => Op::CollectAbandon { path },
+            collection => Op::CollectSet { path, collection },
         };
         answer!(request, identity, op, Answer::Done => pb::CollectSetResponse {})
     }
@@ -254,8 +255,8 @@ async fn write<T: Write>(
     request: &Request<T>,
     identity: Option<pb::Identity>,
 ) -> Result<Answer, Status> {
-    let xattrs = request.get_ref().xattr_changes();
-    let op = request.get_ref().op(&xattrs).ok_or_else(|| status(Failure::Invalid))?;
+    let encoded = request.get_ref().encoded();
+    let op = request.get_ref().op(&encoded).ok_or_else(|| status(Failure::Invalid))?;
     execute(request, identity, op).await.map_err(status)
 }
 

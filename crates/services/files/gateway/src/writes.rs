@@ -2,20 +2,33 @@
 
 use gridlog_client::Failure;
 use gridlog_metadata::api::{
-    Fields, Guard, Kind, LeaseAction, Op, StepAnswer, StepError, Txn, TxnOutcome, Xattrs,
+    EndedLeases, Fields, Guard, Kind, LeaseAction, LeaseTokens, Op, StepAnswer, StepError, Txn,
+    TxnOutcome, Xattrs,
 };
 
 use crate::convert::xattrs;
 use crate::pb;
 
+/// The fields of a request that its operation borrows in another encoding.
+#[derive(Default)]
+pub struct Encoded {
+    xattrs: Xattrs,
+    lease_tokens: LeaseTokens,
+}
+
+impl From<Xattrs> for Encoded {
+    fn from(xattrs: Xattrs) -> Encoded {
+        Encoded { xattrs, ..Encoded::default() }
+    }
+}
+
 pub trait Write {
-    /// The changes to extended attributes, which the operation borrows.
-    fn xattr_changes(&self) -> Xattrs {
-        Xattrs::default()
+    fn encoded(&self) -> Encoded {
+        Encoded::default()
     }
 
     /// `None` if the request's flags contradict each other.
-    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>>;
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>>;
 }
 
 /// The [`Fields`] of a request that has the usual attributes.
@@ -37,12 +50,13 @@ fn following(id: Option<u64>, op: Op<'_>) -> Option<Op<'_>> {
 }
 
 impl Write for pb::MkdirRequest {
-    fn xattr_changes(&self) -> Xattrs {
-        xattrs(&self.xattrs, &[])
+    fn encoded(&self) -> Encoded {
+        xattrs(&self.xattrs, &[]).into()
     }
 
-    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>> {
-        let (path, fields) = (&self.path, fields!(self, None, self.data.as_deref(), xattrs));
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>> {
+        let (path, fields) =
+            (&self.path, fields!(self, None, self.data.as_deref(), encoded.xattrs));
         Some(match self.parents {
             true => Op::MakeAll { path, fields },
             false => Op::Make { path, kind: Kind::Directory, fields },
@@ -51,50 +65,60 @@ impl Write for pb::MkdirRequest {
 }
 
 impl Write for pb::CreateRequest {
-    fn xattr_changes(&self) -> Xattrs {
-        xattrs(&self.xattrs, &[])
+    fn encoded(&self) -> Encoded {
+        xattrs(&self.xattrs, &[]).into()
     }
 
-    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>> {
-        let fields = fields!(self, self.size, self.data.as_deref(), xattrs);
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>> {
+        let fields = fields!(self, self.size, self.data.as_deref(), encoded.xattrs);
         Some(Op::Make { path: &self.path, kind: Kind::File, fields })
     }
 }
 
 impl Write for pb::SymlinkRequest {
-    fn xattr_changes(&self) -> Xattrs {
-        xattrs(&self.xattrs, &[])
+    fn encoded(&self) -> Encoded {
+        xattrs(&self.xattrs, &[]).into()
     }
 
-    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>> {
-        let fields = fields!(self, None, Some(self.target.as_bytes()), xattrs);
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>> {
+        let fields = fields!(self, None, Some(self.target.as_bytes()), encoded.xattrs);
         Some(Op::Make { path: &self.path, kind: Kind::Symlink, fields })
     }
 }
 
 impl Write for pb::SetAttrRequest {
-    fn xattr_changes(&self) -> Xattrs {
-        xattrs(&self.xattrs, &self.remove_xattrs)
+    fn encoded(&self) -> Encoded {
+        xattrs(&self.xattrs, &self.remove_xattrs).into()
     }
 
-    fn op<'a>(&'a self, xattrs: &'a Xattrs) -> Option<Op<'a>> {
-        let fields = fields!(self, self.size, self.data.as_deref(), xattrs);
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>> {
+        let fields = fields!(self, self.size, self.data.as_deref(), encoded.xattrs);
         following(self.id, Op::Update { path: &self.path, fields, guard: guard!(self) })
     }
 }
 
 impl Write for pb::DeleteRequest {
-    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+    fn encoded(&self) -> Encoded {
+        Encoded { lease_tokens: self.lease_tokens.iter().copied().collect(), ..Encoded::default() }
+    }
+
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>> {
         let (path, guard) = (&self.path, guard!(self));
+        let leases =
+            if self.break_leases { EndedLeases::All } else { encoded.lease_tokens.ended() };
         match (self.recursive, self.permanent) {
-            (true, is_permanent) => Some(Op::RemoveAll { path, guard, is_permanent }),
-            (false, is_permanent) => (!is_permanent).then_some(Op::Remove { path, guard }),
+            (true, is_permanent) => {
+                Some(Op::RemoveAll { path, guard, is_permanent }.ending_leases(leases))
+            }
+            (false, is_permanent) => {
+                (!is_permanent && leases == EndedLeases::NONE).then_some(Op::Remove { path, guard })
+            }
         }
     }
 }
 
 impl Write for pb::RenameRequest {
-    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
         let (from, to, guard) = (&self.path, &self.to, guard!(self));
         let to_guard =
             Guard { if_id: self.to_if_id, if_version: self.to_if_version, token: self.to_token };
@@ -106,35 +130,35 @@ impl Write for pb::RenameRequest {
 }
 
 impl Write for pb::LeaseAcquireRequest {
-    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
         let action = LeaseAction::Acquire { ttl_ms: self.ttl_ms };
         Some(Op::Lease { path: &self.path, if_id: self.if_id, action })
     }
 }
 
 impl Write for pb::LeaseRenewRequest {
-    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
         let action = LeaseAction::Renew { token: self.token, ttl_ms: self.ttl_ms };
         following(self.id, Op::Lease { path: &self.path, if_id: self.if_id, action })
     }
 }
 
 impl Write for pb::LeaseReleaseRequest {
-    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
         let action = LeaseAction::Release { token: self.token };
         following(self.id, Op::Lease { path: &self.path, if_id: self.if_id, action })
     }
 }
 
 impl Write for pb::QuotaSetRequest {
-    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
         let pb::QuotaSetRequest { ref path, if_id, names, bytes, .. } = *self;
         Some(Op::Limit { path, if_id, names, bytes })
     }
 }
 
 impl Write for pb::Check {
-    fn op<'a>(&'a self, _: &'a Xattrs) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
         Some(Op::Check { path: &self.path, guard: guard!(self), is_absent: self.absent })
     }
 }
@@ -159,7 +183,7 @@ impl TryFrom<&pb::TxnRequest> for Txn {
                 LeaseRelease(it) => it,
                 QuotaSet(it) => it,
             };
-            txn.push(write.op(&write.xattr_changes()).ok_or(Failure::Invalid)?);
+            txn.push(write.op(&write.encoded()).ok_or(Failure::Invalid)?);
         }
         // Without a step it has no volume, and a tenant would be told that it is denied.
         if request.ops.is_empty() { Err(Failure::Invalid) } else { Ok(txn) }

@@ -1,7 +1,8 @@
 //! Makes transactions, exchanges, recursive deletes and uses of the trash out of ordinary operations.
 
 use gridlog_metadata::api::{
-    Answer, Collection, Guard, Kind, LeaseAction, Op, Outcome, Txn, volume_of,
+    Answer, Collection, EndedLeases, Guard, Kind, LeaseAction, LeaseTokens, Op, Outcome, Txn,
+    volume_of,
 };
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -19,11 +20,18 @@ pub struct Compounder {
     keeps_s: &'static [u64],
     /// Volumes, and IDs that have been seen in their trash.
     trashed: Vec<(String, u64)>,
+    /// Those of the latest leases.
+    tokens: Vec<u64>,
 }
 
 impl Compounder {
     pub fn new(seed: u64, keeps_s: &'static [u64]) -> Compounder {
-        Compounder { rng: SmallRng::seed_from_u64(!seed), keeps_s, trashed: Vec::new() }
+        Compounder {
+            rng: SmallRng::seed_from_u64(!seed),
+            keeps_s,
+            trashed: Vec::new(),
+            tokens: Vec::new(),
+        }
     }
 
     pub fn is_due(&mut self) -> bool {
@@ -31,6 +39,9 @@ impl Compounder {
     }
 
     pub fn learn(&mut self, op: Op<'_>, outcome: &Outcome) {
+        if let Ok(Answer::Leased { token }) = *outcome {
+            remember(&mut self.tokens, token);
+        }
         if let Ok(Answer::Trash(page)) = outcome {
             for entry in page.entries.choose_multiple(&mut self.rng, 3) {
                 remember(&mut self.trashed, (volume_of(op.path()).into(), entry.id));
@@ -43,23 +54,27 @@ impl Compounder {
         let first = ops[0].get().general();
         let name = volume_of(first.path());
         let (volume, deeper) = (&format!("/{name}"), &format!("{}/a/b", first.path()));
+        let held =
+            &LeaseTokens::from_iter(self.tokens.iter().copied().filter(|_| self.rng.random()));
         let trashed = self.trashed.iter().filter(|(its, _)| its == name).choose(&mut self.rng);
         let op = match (first, trashed) {
-            _ if self.rng.random_bool(0.4) => return self.txn(ops, works),
+            _ if self.rng.random_bool(0.4) => return self.txn(ops, held, works),
             (Op::Make { path, kind: Kind::Directory, fields }, _) => {
                 Op::MakeAll { path: if self.rng.random() { path } else { deeper }, fields }
             }
             (Op::Make { path: to, .. }, Some(&(_, id))) => Op::Undelete { to, id },
-            (Op::Move { .. } | Op::Exchange { .. } | Op::Remove { .. }, _) => self.widen(first),
+            (Op::Move { .. } | Op::Exchange { .. } | Op::Remove { .. }, _) => {
+                self.widen(first, held)
+            }
             _ if first.is_read() => {
                 let after = trashed.map(|&(_, id)| id).filter(|_| self.rng.random_bool(0.2));
                 Op::TrashList { path: volume, after, limit: self.rng.random::<bool>().then_some(3) }
             }
             _ if self.rng.random_bool(0.25) => {
                 let collection = Collection::with_overwrites(self.rng.random());
-                Op::CollectSet {
-                    path: volume,
-                    collection: self.rng.random_bool(0.85).then_some(collection),
+                match self.rng.random_bool(0.85) {
+                    true => Op::CollectSet { path: volume, collection: Some(collection) },
+                    false => Op::CollectAbandon { path: volume },
                 }
             }
             _ => Op::TrashSet {
@@ -70,19 +85,26 @@ impl Compounder {
         op.into()
     }
 
-    fn widen<'a>(&mut self, op: Op<'a>) -> Op<'a> {
+    fn widen<'a>(&mut self, op: Op<'a>, held: &'a LeaseTokens) -> Op<'a> {
         match op {
             Op::Move { from, to, guard, to_guard, .. } => {
                 Op::Exchange { from, to, guard, to_guard }
             }
             Op::Remove { path, guard } => {
+                let leases = [EndedLeases::NONE, held.ended(), EndedLeases::All];
                 Op::RemoveAll { path, guard, is_permanent: self.rng.random_bool(0.2) }
+                    .ending_leases(*leases.choose(&mut self.rng).expect("there are three"))
             }
             other => other,
         }
     }
 
-    fn txn(&mut self, ops: &[OwnedOp], works: impl Fn(Op<'_>) -> bool) -> OwnedOp {
+    fn txn(
+        &mut self,
+        ops: &[OwnedOp],
+        held: &LeaseTokens,
+        works: impl Fn(Op<'_>) -> bool,
+    ) -> OwnedOp {
         let (mut txn, mut left) = (Txn::default(), self.rng.random_range(1..=5));
         for op in ops.iter().map(|op| op.get().general()) {
             let check = |guard, is_absent| Op::Check { path: op.path(), guard, is_absent };
@@ -95,7 +117,7 @@ impl Compounder {
                     check(Guard::default(), true)
                 }
                 _ if op.is_read() => check(Guard::default(), false),
-                _ if self.rng.random_bool(0.3) => self.widen(op),
+                _ if self.rng.random_bool(0.3) => self.widen(op, held),
                 _ => op,
             };
             let mut longer = txn.clone();

@@ -84,7 +84,10 @@ pub fn import_entries<'a>(mut directory: &'a str, items: &'a [u8]) -> Vec<OwnedO
 pub fn may_move_a_directory(op: Op<'_>) -> bool {
     op.steps().any(|step| {
         step.destination().is_some()
-            || matches!(step, Op::RemoveAll { is_permanent: false, .. } | Op::Undelete { .. })
+            || matches!(
+                step.general(),
+                Op::RemoveAll { is_permanent: false, .. } | Op::Undelete { .. }
+            )
     })
 }
 

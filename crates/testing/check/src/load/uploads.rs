@@ -105,7 +105,8 @@ impl Uploader {
             self.dead.extend([file]);
         }
         let remove = Op::RemoveAll { path: to, guard: Guard::default(), is_permanent: false };
-        self.must(remove).await.map(drop)
+        let held = api::LeaseTokens::from_iter([token]);
+        self.must(remove.ending_leases(held.ended())).await.map(drop)
     }
 
     async fn renew_and_release(&mut self, stale: &str, id: u64, token: u64) -> Result<()> {

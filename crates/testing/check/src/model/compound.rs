@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use gridlog_metadata::api::{
-    Answer, Error, Fields, Guard, Kind, MAX_PAGE_ENTRIES, Op, Outcome, StepAnswer, StepError,
-    TrashEntry, TrashPage, TxnOutcome,
+    Answer, EndedLeases, Error, Fields, Guard, Kind, MAX_PAGE_ENTRIES, Op, Outcome, StepAnswer,
+    StepError, TrashEntry, TrashPage, TxnOutcome,
 };
 
 use super::paths::{ancestors, is_below, is_volume, is_well_formed, paths_of, volume};
@@ -50,6 +50,7 @@ fn may_follow(step: Op<'_>, earlier: &[Op<'_>], volume: &str) -> bool {
             | Op::TrashSet { .. }
             | Op::Undelete { .. }
             | Op::CollectSet { .. }
+            | Op::CollectAbandon { .. }
             | Op::CollectForget { .. }
     );
     is_well_formed(step)
@@ -131,17 +132,18 @@ impl Namespace {
         path: &str,
         guard: Guard,
         is_permanent: bool,
+        ended: EndedLeases<'_>,
         at: Circumstances,
     ) -> Outcome {
         let node = self.node(path)?;
         refuse_if(self.is_collecting_volume(path), Error::NotEmpty)?;
         let loses_trash = is_volume(path) && self.trashes.contains_key(volume(path));
-        refuse_if(
-            loses_trash && !is_permanent && self.below(path).next().is_some(),
-            Error::NotEmpty,
-        )?;
+        refuse_if(loses_trash && !is_permanent, Error::NotEmpty)?;
         check_identity(Some(node), guard)?;
         node.check_token(guard.token, at)?;
+        let is_ended = ended.matcher();
+        let stays = |(leased, token)| is_below(leased, path) && !is_ended(token);
+        refuse_if(self.leases(at.log_ms).any(stays), Error::LeaseHeld)?;
         if is_permanent && !is_volume(path) {
             self.detach(path);
         }
@@ -233,6 +235,10 @@ impl Namespace {
         self.trashes.iter().flat_map(move |(volume, trash)| {
             trash.kept(log_ms).flat_map(|(_, it)| &it.subtree).map(|(_, node)| (&**volume, node))
         })
+    }
+
+    pub(super) fn is_volume_with_trashed(&self, path: &str, log_ms: u64) -> bool {
+        is_volume(path) && self.trashed(log_ms).any(|(name, _)| name == volume(path))
     }
 
     pub(super) fn is_collecting_volume(&self, path: &str) -> bool {

@@ -173,7 +173,10 @@ impl Namespace {
             Op::List { path: listed, .. } | Op::ListFull { path: listed, .. } => {
                 parent(path) == Some(listed)
             }
-            _ => op.steps().flat_map(paths::paths_of).any(|it| it == path),
+            _ => op.steps().any(|step| match step.general() {
+                Op::RemoveAll { path: top, .. } if is_below(path, top) => true,
+                _ => paths::paths_of(step).any(|it| it == path),
+            }),
         };
         let seen = self.nodes.iter().filter(|(path, _)| is_seen(path));
         seen.filter_map(|(_, node)| Some(node.lease?.token)).collect()

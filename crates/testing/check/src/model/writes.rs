@@ -25,10 +25,11 @@ impl Namespace {
                 self.exchange([from, to], [guard, to_guard], at)
             }
             Op::RemoveAll { path, guard, is_permanent } => {
-                self.remove_all(path, guard, is_permanent, at)
+                self.remove_all(path, guard, is_permanent, op.ended_leases(), at)
             }
             Op::MakeAll { path, fields } => self.make_all(path, fields, at),
             Op::TrashSet { path, keep_s } => self.set_trash(path, keep_s, at),
+            // The model has no queues, so it knows only the forced way to stop.
             Op::CollectSet { path, collection } => {
                 self.node(path)?;
                 self.collecting.remove(volume(path));
@@ -61,6 +62,7 @@ impl Namespace {
                 let node = self.node(path)?;
                 refuse_if(self.below(path).next().is_some(), Error::NotEmpty)?;
                 refuse_if(self.is_collecting_volume(path), Error::NotEmpty)?;
+                refuse_if(self.is_volume_with_trashed(path, at.log_ms), Error::NotEmpty)?;
                 check_identity(Some(node), guard)?;
                 node.check_token(guard.token, at)?;
                 self.discard(path, at);

@@ -126,6 +126,10 @@ impl<'a> Op<'a> {
             Op::QuotaSet { path, names, bytes } => Op::Limit { path, if_id: None, names, bytes },
             Op::UpdateHeld { path, fields, guard } => Op::Update { path, fields, guard },
             Op::LeaseHeld { path, if_id, action } => Op::Lease { path, if_id, action },
+            Op::RemoveLeased { path, guard, is_permanent, .. } => {
+                Op::RemoveAll { path, guard, is_permanent }
+            }
+            Op::CollectAbandon { path } => Op::CollectSet { path, collection: None },
             other => other,
         }
     }

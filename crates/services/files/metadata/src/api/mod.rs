@@ -3,6 +3,7 @@
 mod attributes;
 mod collection;
 mod details;
+mod forcing;
 mod general;
 mod layout;
 mod reply;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 pub use self::attributes::*;
 pub use self::collection::*;
 pub use self::details::*;
+pub use self::forcing::*;
 pub use self::general::*;
 pub use self::layout::*;
 pub use self::reply::*;
@@ -242,6 +244,7 @@ pub enum Op<'a> {
     /// Swaps two entries of any kinds. Answers as [`Op::Move`] does.
     Exchange { from: &'a str, to: &'a str, guard: Guard, to_guard: Guard },
     /// Deletes an entry with all that is below it. `is_permanent` keeps it out of the volume's trash.
+    /// A lease that lives below the entry gives [`Error::LeaseHeld`].
     RemoveAll { path: &'a str, guard: Guard, is_permanent: bool },
     /// Makes a directory, and those above it that are missing. Only the last gets the fields, and it
     /// may exist already. Answers [`Answer::MadeAll`].
@@ -272,12 +275,23 @@ pub enum Op<'a> {
     /// Asks any partition where a leased file is in the volume at `path`. Answers [`Answer::Located`].
     /// `among` has the only other volumes that the answer may name, with a `/` between them.
     FindLease { path: &'a str, lease: HeldLease, among: Option<&'a str> },
-    /// Makes the volume at `path` report its dead files. `None` stops that, and forgets them all.
+    /// Makes the volume at `path` report its dead files. `None` stops that, or gives
+    /// [`Error::NotEmpty`] while files have yet to be collected.
     CollectSet { path: &'a str, collection: Option<Collection> },
     /// Lists files of the volume at `path` that have been dead for `min_age_s`. Answers [`Answer::Dead`].
     CollectList { path: &'a str, after: Option<Receipt>, min_age_s: u64, limit: Option<u32> },
     /// Forgets the dead files of one page. A repeat is harmless.
     CollectForget { path: &'a str, receipt: Receipt },
+    /// An [`Op::RemoveAll`] that may end leases below `path`. Made by [`Op::ending_leases`].
+    RemoveLeased {
+        path: &'a str,
+        guard: Guard,
+        is_permanent: bool,
+        #[serde(borrow)]
+        leases: EndedLeases<'a>,
+    },
+    /// An [`Op::CollectSet`] that stops collection even if files have yet to be collected.
+    CollectAbandon { path: &'a str },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -477,6 +491,8 @@ impl<'a> Op<'a> {
             | Op::Txn { path, .. }
             | Op::Check { path, .. }
             | Op::RemoveAll { path, .. }
+            | Op::RemoveLeased { path, .. }
+            | Op::CollectAbandon { path }
             | Op::MakeAll { path, .. }
             | Op::TrashSet { path, .. }
             | Op::TrashList { path, .. }

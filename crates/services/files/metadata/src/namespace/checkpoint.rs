@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! checkpoint = preamble? │ the store's checkpoint
-//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ (additions │ pauses?)? │ checksum: u64
+//! preamble   = TAG │ length: u64 │ the layout, reservations, counts and history │ (additions │ (pauses │ true?)?)? │ checksum: u64
 //! ```
 //!
 //! A partition that has none of those writes no preamble. So its checkpoint is just what release 0.1 wrote.
@@ -35,9 +35,12 @@ struct Preamble {
     counts: Counts,
     spread_history: Checked<SpreadHistory>,
     disputed: Checked<BTreeSet<String>>,
+    /// Only format 5 sets it. It is encoded last, if it is set.
+    #[serde(skip)]
+    has_repaired_trash_flags: bool,
 }
 
-/// What only format 4 has.
+/// What format 4 added.
 type Additions = (Checked<Disposal>, Checked<Departures>);
 
 /// The preamble is summed, audited, written and summed again, so no altered bit is written unreported.
@@ -67,9 +70,13 @@ fn encode_preamble(namespace: &Namespace) -> Option<Vec<u8>> {
         disputed,
         disposal,
         departures,
+        has_repaired_trash_flags,
         last_write: _,
     } = namespace.clone();
-    let pauses = Some(std::mem::take(&mut counts.pauses)).filter(|it| !it.is_empty());
+    // Without a layout there is nothing to repair, so a second repair changes nothing.
+    let is_repaired = *has_repaired_trash_flags && !layout.is_empty();
+    let pauses =
+        Some(std::mem::take(&mut counts.pauses)).filter(|it| !it.is_empty() || is_repaired);
     let additions =
         Some((disposal, departures)).filter(|it| *it != Additions::default() || pauses.is_some());
     if layout.is_empty()
@@ -81,16 +88,28 @@ fn encode_preamble(namespace: &Namespace) -> Option<Vec<u8>> {
         return None;
     }
     let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
-    let mut bytes = codec::encode(&Preamble { rows, pending, counts, spread_history, disputed });
+    let mut bytes = codec::encode(&Preamble {
+        rows,
+        pending,
+        counts,
+        spread_history,
+        disputed,
+        has_repaired_trash_flags: is_repaired,
+    });
     additions.inspect(|it| codec::append(it, &mut bytes));
     pauses.inspect(|it| codec::append(it, &mut bytes));
+    if is_repaired {
+        codec::append(&true, &mut bytes);
+    }
     Some(bytes)
 }
 
 pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namespace> {
     let has_preamble = from.fill_buf()?.first() == Some(&TAG);
-    let (Preamble { rows, pending, counts, spread_history, disputed }, (disposal, departures)) =
+    let (preamble, (disposal, departures)) =
         if has_preamble { read_preamble(from)? } else { Default::default() };
+    let Preamble { rows, pending, counts, spread_history, disputed, has_repaired_trash_flags } =
+        preamble;
     let (layout, store) = (rows.into_iter().collect(), Store::restore(from)?);
     Ok(Namespace {
         partition,
@@ -102,6 +121,7 @@ pub fn read(partition: PartitionId, from: &mut dyn BufRead) -> io::Result<Namesp
         disputed,
         disposal,
         departures,
+        has_repaired_trash_flags: Checked::new(has_repaired_trash_flags),
         last_write: Default::default(),
     })
 }
@@ -123,7 +143,10 @@ fn decode_preamble(mut bytes: &[u8]) -> Result<(Preamble, Additions), codec::Mal
     let mut preamble: Preamble = codec::take(&mut bytes)?;
     let additions = if bytes.is_empty() { Additions::default() } else { codec::take(&mut bytes)? };
     if !bytes.is_empty() {
-        preamble.counts.pauses = codec::decode(bytes)?;
+        preamble.counts.pauses = codec::take(&mut bytes)?;
+    }
+    if !bytes.is_empty() {
+        preamble.has_repaired_trash_flags = codec::decode(bytes)?;
     }
     Ok((preamble, additions))
 }

@@ -45,9 +45,11 @@ pub fn is_compound(op: &Op<'_>) -> bool {
         Op::Txn { .. }
             | Op::Exchange { .. }
             | Op::RemoveAll { .. }
+            | Op::RemoveLeased { .. }
             | Op::MakeAll { .. }
             | Op::TrashSet { .. }
             | Op::CollectSet { .. }
+            | Op::CollectAbandon { .. }
             | Op::Undelete { .. }
     )
 }
@@ -63,9 +65,8 @@ fn is_in_range(op: &Op<'_>) -> bool {
         Op::SetDirectory { mtime_ms, if_version, .. } => fit(&[Some(mtime_ms), Some(if_version)]),
         Op::MakeAll { fields, .. } => fields.can_make(Kind::Directory),
         Op::Check { guard, is_absent: true, .. } => guard == Guard::default(),
-        Op::Remove { guard, .. } | Op::RemoveAll { guard, .. } | Op::Check { guard, .. } => {
-            guard.is_in_range()
-        }
+        Op::Remove { guard, .. } | Op::Check { guard, .. } => guard.is_in_range(),
+        Op::RemoveAll { guard, .. } => guard.is_in_range() && op.ended_leases().are_valid(),
         Op::TrashSet { path, keep_s } => is_volume(path) && keep_s <= MAX_KEEP_S,
         Op::TrashList { path, after, limit } => {
             is_volume(path) && limit != Some(0) && fit(&[after])

@@ -139,7 +139,7 @@ impl Namespace {
         Ok(())
     }
 
-    /// Each holder of a volume knows whether that has a trash.
+    /// Each holder of a volume that has a trash knows so, and the home knows if it has none.
     fn check_knows_of_trash(&self, all: &Partitions<'_>) -> Checked {
         let has_trash = |volume: &String| {
             let home = all.get(&partition_of(volume)).filter(|_| self.partition != ROOT_PARTITION);
@@ -147,8 +147,12 @@ impl Namespace {
         };
         let volumes = self.entries(DirectoryId::ROOT).into_iter().map(|(name, ..)| name);
         let known = &self.disposal.with_trash;
+        let is_flagged = |volume: &String| {
+            let is_guest = ![ROOT_PARTITION, partition_of(volume)].contains(&self.partition);
+            has_trash(volume) || is_guest && known.contains(volume)
+        };
         require!(
-            volumes.filter(has_trash).eq(known.iter().cloned()),
+            volumes.filter(is_flagged).eq(known.iter().cloned()),
             "it keeps a trash for {known:?}"
         );
         Ok(())

@@ -4,9 +4,10 @@
 //! order an entry is followed at once by everything below it. So a subtree is one range of keys,
 //! and so is a range of a directory's names with their subtrees.
 
-use gridlog_machine::Locks;
+use gridlog_machine::{Locks, LogFormat};
 
 use super::command::{Command, is_compound};
+use super::format_4;
 use super::header::OperationHeader;
 use super::import::Import;
 use super::transaction::Compound;
@@ -23,10 +24,14 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         return;
     }
     let Ok(Command { op, path, options }) = Command::parse(command) else { return };
+    let format = locks.format();
     match op.general() {
         _ if op.is_read() || path.is_root() => {}
+        _ if format_4::check_is_known(format, &op).is_err() => {}
+        // This flag did not decode then.
+        _ if options.is_atomic && format < LogFormat::V4 => {}
         _ if is_compound(&op) => {
-            Compound::parse(op, path).iter().for_each(|it| add_steps(it, locks))
+            Compound::parse(format, op, path).iter().for_each(|it| add_steps(it, locks))
         }
         Op::Check { .. } | Op::CollectForget { .. } => {}
         Op::Update { .. } | Op::SetDirectory { .. } | Op::Lease { .. } => add_entry(path, locks),

@@ -17,6 +17,8 @@ const ENTRIES_PER_SPLIT_DIRECTORY: u64 = 10;
 /// The home of the volume that `command` can make larger. The catalogue pays for itself.
 pub fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
     match decode_command(command) {
+        // These did not decode in format 4, and add nothing but to a trash, which is at its home.
+        Ok((op, _)) if op.needs_format_5() => here,
         Ok((op, _)) if here != ROOT_PARTITION => {
             partition_of(op.destination().unwrap_or(op.path()))
         }

@@ -12,7 +12,7 @@
 //! - [`transaction`] has the writes that involve several partitions, including those that split a
 //!   directory and move its ranges. [`locks`] says what each must have to itself.
 //! - [`trash`] keeps what is deleted for a while, and the [`reaper`] frees large subtrees.
-//!   [`collection`] tells a store which files have gone for good.
+//!   [`collection`] tells a store which files have gone for good. [`volume`] guards both against a delete.
 //! - [`quota`] keeps nested quotas exact across partitions, and [`memory`] says whose memory is whose.
 //! - [`invariants`] states all that must hold, as a check that tests run. [`uneven`] deals with
 //!   a backup in which it does not.
@@ -29,6 +29,7 @@ mod command;
 mod departures;
 mod entry;
 mod format_3;
+mod format_4;
 mod header;
 mod import;
 mod invariants;
@@ -49,6 +50,7 @@ mod spread;
 mod transaction;
 mod trash;
 mod uneven;
+mod volume;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -98,6 +100,8 @@ pub struct Namespace {
     disputed: Checked<BTreeSet<String>>,
     disposal: Checked<Disposal>,
     departures: Checked<Departures>,
+    /// See [`Namespace::repair_trash_flags`].
+    has_repaired_trash_flags: Checked<bool>,
     last_write: LastWrite,
 }
 
@@ -128,11 +132,13 @@ impl StateMachine for Namespace {
             disputed,
             disposal,
             departures: Default::default(),
+            has_repaired_trash_flags: Default::default(),
             last_write,
         }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
+        self.repair_trash_flags(at);
         match &self.write(at, command).unwrap_or_else(Reply::from) {
             Reply::Redirect(why) => codec::append(&self.error_or(*why, at, command), result),
             reply => codec::append(reply, result),
@@ -214,6 +220,7 @@ impl Transactions for Namespace {
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
+        self.repair_trash_flags(at);
         self.before_next_round(at, actions, |it, actions| it.cast_vote(at, transaction, actions))
     }
 
@@ -232,6 +239,7 @@ impl Transactions for Namespace {
         result: &mut Vec<u8>,
         actions: &mut Actions,
     ) {
+        self.repair_trash_flags(at);
         codec::append(&self.commit_transaction(at, transaction, actions), result);
         self.end_stray_pauses(actions);
     }
@@ -393,6 +401,7 @@ impl Namespace {
             || !disputed.is_intact()
             || !self.disposal.is_intact()
             || !self.departures.is_intact()
+            || !self.has_repaired_trash_flags.is_intact()
         {
             return Err("its volumes' history does not match its checksum");
         }
@@ -403,14 +412,15 @@ impl Namespace {
     /// What it refuses, [`apply`](StateMachine::apply) refuses too.
     fn rehearse(&self, at: Moment, command: &[u8]) -> Result<(), Refusal> {
         let Command { op, path, .. } = Command::parse(command)?;
+        format_4::check_is_known(at.format, &op)?;
         self.check_follows_lease(op, path)?;
+        if !self.is_disputed(path) && path.depth() == 1 && matches!(op.general(), Op::Remove { .. })
+        {
+            // Its tree is judged below.
+            self.state_of_volume(path).check_may_delete(at, op, Ok(false))?;
+        }
         match op.general() {
             _ if self.is_disputed(path) => Ok(()),
-            Op::Remove { .. }
-                if path.depth() == 1 && self.collection_of(path.as_str()).is_some() =>
-            {
-                Err(Error::NotEmpty.into())
-            }
             Op::Remove { .. } if self.holds_entries_of_split(path) => Err(Error::NotEmpty.into()),
             Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Lease { .. }
                 if !path.is_root() =>
@@ -467,6 +477,7 @@ impl Namespace {
         if format_3::governs(at) {
             format_3::check_is_known(op, options)?;
         }
+        format_4::check_is_known(at.format, &op)?;
         if self.is_paused(at, command) {
             return Err(Redirect::Paused.into());
         }

@@ -127,6 +127,20 @@ impl Namespace {
         paths
     }
 
+    /// The paths of the dead directories whose files go to the volume's queue.
+    pub(super) fn dead_directories_of(&self, volume: &str) -> Vec<String> {
+        let (mut paths, queue) = (self.hidden_paths(DEAD, usize::MAX), queue_of(volume));
+        paths.retain(|dead| queue_of(&dead[1..]) == queue);
+        paths
+    }
+
+    /// Has their files go to no queue. A later queue of that name may belong to another volume.
+    pub(super) fn disown_dead_directories(&mut self, volume: &str) {
+        for dead in self.dead_directories_of(volume) {
+            self.move_to_the_dead(&self.store.place(DirectoryId::ROOT, &dead[1..]), None);
+        }
+    }
+
     pub(super) fn first_dead(&self) -> Option<String> {
         self.hidden_paths(DEAD, 1).pop()
     }

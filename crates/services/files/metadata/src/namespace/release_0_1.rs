@@ -89,7 +89,9 @@ fn judge(rename: &Rename<'_>, source: Option<End>, target: &Target) -> Result<Re
         return Err(Error::QuotaExceeded);
     }
     (moved.source, moved.replaced) = (source.found(), target.occupant.as_ref().map(End::found));
-    rename.check_space(target.growth, &moved, true).map(|()| source.record)
+    rename
+        .check_space(target.growth, &moved.source, moved.replaced.as_ref(), true)
+        .map(|()| source.record)
 }
 
 impl Namespace {

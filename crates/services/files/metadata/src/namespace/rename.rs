@@ -154,17 +154,19 @@ impl<'a> Rename<'a> {
     }
 
     /// Refuses what would take more memory in the target's partition, if it has none left.
+    /// `displaced` is what leaves the target's name, by a replacement or an exchange.
     /// `is_arriving` says that the entry comes from another volume or another partition. A
     /// directory that arrives is not measured, and is taken to need memory.
     pub fn check_space(
         &self,
         growth: Growth,
-        moved: &Move,
+        source: &Found,
+        displaced: Option<&Found>,
         is_arriving: bool,
     ) -> Result<(), Error> {
-        let is_refused = match (&moved.replaced, is_arriving) {
-            (Some(old), true) if !old.record.is_directory() => {
-                growth == Growth::Stopped && moved.source.charged_bytes() > old.charged_bytes()
+        let is_refused = match (displaced, is_arriving) {
+            (Some(old), true) if !old.record.is_directory() && !source.record.is_directory() => {
+                growth == Growth::Stopped && source.charged_bytes() > old.charged_bytes()
             }
             (_, true) => growth != Growth::Allowed,
             // The volume loses one name and one record, and gains nothing.
@@ -188,7 +190,12 @@ impl Namespace {
         let Some(moved) = checked else { return Ok(rename.answer(version)) };
         let common = self.common_ancestor(rename, &from, &to);
         self.check_room(at, to.parent, common, moved.growth)?;
-        rename.check_space(at.growth, &moved, rename.crosses_volumes())?;
+        rename.check_space(
+            at.growth,
+            &moved.source,
+            moved.replaced.as_ref(),
+            rename.crosses_volumes(),
+        )?;
         if self.may_send_lease(at, rename) {
             if partition_of(rename.from.as_str()) != self.partition {
                 return Err(Redirect::NeedsHome.into());

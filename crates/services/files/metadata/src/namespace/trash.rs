@@ -11,9 +11,10 @@
 //! q{log time}{id}          nothing but its name, which puts the entries in the order of their expiry
 //! ```
 //!
-//! **Invariant: every partition that holds a part of a volume knows whether it keeps a trash.** All
+//! **Invariant: if a volume keeps a trash, every partition that holds a part of it has its flag set.** All
 //! holders take part in `trash_set`. A partition becomes a holder only in a transaction with the home,
-//! whose vote tells it.
+//! whose vote tells it. Only a transaction that holds a lock in the volume may clear a flag, since no other is
+//! ordered with `trash_set`. A flag that is set in vain sends one delete to the home, which clears it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{Break, Continue};
@@ -22,17 +23,17 @@ use gridlog_machine::{Actions, Moment, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::Namespace;
 use super::command::Refusal;
 use super::entry::new_record;
+use super::{Namespace, format_4};
 use crate::api::{
     Answer, Collection, Details, Error, FULL_PAGE_BYTES, Fields, Kind, MAX_NUMBER,
-    MAX_PAGE_ENTRIES, Op, TrashEntry, TrashPage, volume_of,
+    MAX_PAGE_ENTRIES, Op, TrashEntry, TrashPage, partition_of, volume_of,
 };
-use crate::hidden::trash_of;
+use crate::hidden::{is_hidden, trash_of};
 use crate::layout::{Ledger, Ranges, Row};
 use crate::path::Path;
-use crate::store::{Packed, Record, Usage};
+use crate::store::{EntryId, Packed, Record, Usage};
 
 /// What the two records that describe an entry count for in the trash.
 pub const NOTES: Usage = Usage { names: 2, bytes: 0 };
@@ -116,6 +117,30 @@ impl Namespace {
         };
     }
 
+    /// Format 4 could leave a holder's flag cleared while its volume kept a trash. So before its first write in
+    /// a later format, a partition sets the flag of every volume whose home is elsewhere.
+    #[inline]
+    pub(super) fn repair_trash_flags(&mut self, at: Moment) {
+        if !*self.has_repaired_trash_flags && !format_4::governs(at) {
+            self.has_repaired_trash_flags.set(true);
+            self.assume_trashes();
+        }
+    }
+
+    /// A disputed volume is left out, since its holders cannot ask the home.
+    #[cold]
+    pub(super) fn assume_trashes(&mut self) {
+        let is_guest = |name: &&String| {
+            !is_hidden(name.as_bytes())
+                && partition_of(name) != self.partition
+                && !self.is_disputed(Path::of_stored(&format!("/{name}")))
+        };
+        let volumes = self.layout.children(EntryId::ROOT).keys().filter(is_guest);
+        for volume in Vec::from_iter(volumes.cloned()) {
+            self.note_trash(&volume, true);
+        }
+    }
+
     /// The record at a hidden path.
     pub(super) fn hidden_record(&self, path: &str) -> Option<Record> {
         Some(self.store.locate(Path::of_stored(path)).ok()?.occupant?.record)
@@ -133,6 +158,22 @@ impl Namespace {
         let first = directory.entries.scan_from(b"q", |_, value| Break(Packed(value).unpack()));
         let record = self.hidden_record(trash)?;
         first.break_value().filter(|note| expiry_ms(&record, note) <= log_ms)
+    }
+
+    /// The log time at which the newest entry of a volume's trash expires. Only the home partition has any.
+    pub(super) fn last_expiry_ms(&self, volume: &str) -> Option<u64> {
+        let trash = &trash_of(volume);
+        let directory = self.store.directory(self.store.resolve(Path::of_stored(trash)).ok()?);
+        let first_since = |log_ms: u64| {
+            let start = format!("q{log_ms:016x}");
+            let first = |_: &[u8], value: &[u8]| Break(Packed(value).unpack());
+            directory.entries.scan_from(start.as_bytes(), first).break_value()
+        };
+        // A directory is scanned only forwards, so this finds the time of the last note bit by bit.
+        let with_bit =
+            |time: u64, bit: u32| first_since(time | 1 << bit).map_or(time, |_| time | 1 << bit);
+        let newest = first_since((0..u64::BITS).rev().fold(0, with_bit))?;
+        Some(expiry_ms(&self.hidden_record(trash)?, &newest))
     }
 
     pub(super) fn list_trash(

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use triomphe::Arc;
 
-use super::{DirectoryId, Packed, Record, Store};
+use super::{DirectoryId, Grant, Names, Packed, Record, Store};
 
 /// A chunk that grows to this is split.
 const CHUNK_ENTRIES: usize = 32;
@@ -78,7 +78,7 @@ impl LeaseIndex {
     #[inline(never)]
     fn replace(&mut self, parent: DirectoryId, name: &[u8], old: Option<Key>, new: Option<Key>) {
         if let Some(key) = old.filter(|_| old != new) {
-            self.take(key);
+            self.take(key, parent, name);
             self.bytes -= bytes_with(name);
         }
         if let Some(key) = new.filter(|_| old != new) {
@@ -94,24 +94,23 @@ impl LeaseIndex {
             return;
         };
         let chunk = Arc::make_mut(chunk);
-        match chunk.binary_search_by_key(&leased.key, |it| it.key) {
-            // An uneven backup can have one file at two paths, which then share an entry.
-            Ok(index) => chunk[index] = leased,
-            Err(index) => chunk.insert(index, leased),
-        }
-        if chunk.len() == CHUNK_ENTRIES {
-            let later = chunk.split_off(CHUNK_ENTRIES / 4 * 3);
-            chunks.insert(later[0].key, Arc::new(later));
+        // An uneven backup can have one file at two paths. Entries with one key stay in one chunk.
+        chunk.insert(chunk.partition_point(|it| it.key < leased.key), leased);
+        if chunk.len() >= CHUNK_ENTRIES {
+            let start = chunk[CHUNK_ENTRIES / 4 * 3].key;
+            let kept = chunk.partition_point(|it| it.key < start);
+            if kept > 0 {
+                let later = chunk.split_off(kept);
+                chunks.insert(start, Arc::new(later));
+            }
         }
     }
 
-    fn take(&mut self, key: Key) {
+    fn take(&mut self, key: Key, parent: DirectoryId, name: &[u8]) {
         let chunks = Arc::make_mut(&mut self.chunks);
         let Some((&start, chunk)) = chunks.range_mut(..=key).next_back() else { return };
         let chunk = Arc::make_mut(chunk);
-        if let Ok(index) = chunk.binary_search_by_key(&key, |it| it.key) {
-            chunk.remove(index);
-        }
+        chunk.retain(|it| (it.key, it.parent, &*it.name) != (key, parent, name));
         // The first chunk stays, since most partitions have one lease at a time.
         if chunk.is_empty() && start != Key::default() {
             chunks.remove(&start);
@@ -153,6 +152,32 @@ impl Store {
             (bytes <= most_bytes && names.last() == Some(&volume.as_bytes()))
                 .then(|| parts.collect())
         })
+    }
+
+    /// The grants of the files below a directory, in no order. It reads the subtree or the index,
+    /// whichever is smaller.
+    pub fn grants_below(&self, top: DirectoryId) -> Vec<Grant> {
+        if self.directory(top).used.names < self.leases.bytes / bytes_with(&[]) {
+            let files = self.leaves_in(top, Names::range("", None));
+            return files.iter().filter_map(|file| file.grant).collect();
+        }
+        // Remembering each directory keeps many leases in a deep tree from costing their product.
+        let mut known = foldhash::HashMap::from_iter([(DirectoryId::ROOT.0, false), (top.0, true)]);
+        let is_below = |leased: &&Leased| {
+            let (mut id, mut passed) = (leased.parent, Vec::new());
+            for directory in self.upwards(id, DirectoryId::ROOT) {
+                if known.contains_key(&id.0) {
+                    break;
+                }
+                passed.push(std::mem::replace(&mut id, directory.parent).0);
+            }
+            let is_below = known.get(&id.0) == Some(&true);
+            known.extend(passed.into_iter().map(|id| (id, is_below)));
+            is_below
+        };
+        let grant =
+            |it: &Leased| Packed(self.directory(it.parent).entries.get(&it.name)?).unpack().grant;
+        self.leases.from(Key::default()).filter(is_below).filter_map(grant).collect()
     }
 
     /// Follows a compaction, which has moved the directories from the index `kept` on to `new_places`.

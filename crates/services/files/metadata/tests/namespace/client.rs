@@ -133,8 +133,12 @@ impl Service {
         for id in self.holders(path) {
             let (log_ms, mut part) = (self.at.log_ms, Vec::new());
             self.partition(id).read_part(log_ms, &codec::encode(&op), &mut part);
-            let Reply::PagePart(part) = decode_exactly(&part) else { panic!("{id} has no part") };
-            ranges.extend(part);
+            match decode_exactly(&part) {
+                Reply::PagePart(part) => ranges.extend(part),
+                // It has only the volume's trash, or its dead files.
+                Reply::Redirect(Redirect::Misrouted) if ancestry(path).len() == 1 => {}
+                other => panic!("{id} has no part: {other:?}"),
+            }
         }
         let (mut entries, mut cursor) = (Vec::new(), Some(after.unwrap_or("")));
         while let Some(name) = cursor.filter(|_| entries.len() <= limit) {

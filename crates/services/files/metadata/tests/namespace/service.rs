@@ -36,6 +36,13 @@ fn read(machine: &Namespace, log_ms: u64, query: &[u8]) -> Vec<u8> {
     result
 }
 
+/// A partition's first write in a new format may repair what an older format left, even if that write is empty.
+fn digest_after_any_write(machine: &Namespace, at: Moment) -> u64 {
+    let mut copy = machine.clone();
+    copy.apply(at, &[], &mut Vec::new());
+    copy.digest()
+}
+
 pub fn decode_exactly(result: &[u8]) -> Reply {
     let reply = decode_reply(result).unwrap();
     // A record of format 3 is copied into an answer in its own layout.
@@ -112,7 +119,7 @@ impl Service {
                 let at = self.next_command();
                 let would_fail =
                     at.format >= LogFormat::V4 && self.partition(id).would_fail(at, bytes, false);
-                let digest = self.partition(id).digest();
+                let digest = digest_after_any_write(self.partition(id), at);
                 self.partition(id).apply(at, bytes, &mut result);
                 let may_succeed = matches!(decode_command(bytes), Ok((Op::MakeAll { .. }, _)));
                 let has_failed = matches!(decode_reply(&result), Ok(Reply::Err(_)));
@@ -209,6 +216,10 @@ pub fn rename<'a>(from: &'a str, to: &'a str) -> Op<'a> {
 
 pub fn exchange<'a>(from: &'a str, to: &'a str) -> Op<'a> {
     Op::Exchange { from, to, guard: Guard::default(), to_guard: Guard::default() }
+}
+
+pub fn purge(path: &str) -> Op<'_> {
+    Op::RemoveAll { path, guard: Guard::default(), is_permanent: true }
 }
 
 pub fn delete_all(path: &str) -> Op<'_> {

@@ -118,7 +118,7 @@ impl Tree {
             require!(Atomicity, is_whole, "only {reported_by:?} committed {op:?} at {commit}");
             self.note_paths(&execution, op, &reply);
             if let (Op::RemoveAll { path, .. }, Reply::Redirect(Redirect::NeedsSplit)) =
-                (op, &reply)
+                (op.general(), &reply)
             {
                 let moves = self.timeline.model().keeps_trash(path);
                 require!(OneTree, moves, "{op:?} moves nothing, and needs a split at {commit}");

@@ -21,9 +21,9 @@ use gridlog_machine::{Actions, Moment, PartitionId, Position, codec};
 use serde::{Deserialize, Serialize};
 
 pub use self::queue::overwrites;
-use super::Namespace;
+use super::{Namespace, format_4};
 use crate::api::{Collection, Kind, MAX_NUMBER, ROOT_PARTITION, partition_of, volume_of};
-use crate::hidden::{DEAD, queue_of, trash_of};
+use crate::hidden::{queue_of, trash_of};
 use crate::path::Path;
 use crate::store::{DirectoryId, Record};
 
@@ -64,7 +64,12 @@ impl Namespace {
         collection: Option<Collection>,
         actions: &mut Actions,
     ) {
-        let Some(collection) = collection else { return self.close_queue(volume, actions) };
+        let Some(collection) = collection else {
+            if !format_4::governs(at) {
+                self.disown_dead_directories(volume);
+            }
+            return self.close_queue(volume, actions);
+        };
         self.open_queue(volume, collection);
         if self.partition == partition_of(volume) {
             let holders = self.holders_with_trash(volume);
@@ -84,6 +89,15 @@ impl Namespace {
     pub(super) fn close_queue(&mut self, volume: &str, actions: &mut Actions) {
         self.disposal.edit().collecting.remove(volume);
         self.discard(Path::of_stored(&queue_of(volume)), actions);
+    }
+
+    /// Whether the volume collects, and a file that has been deleted from it has yet to be collected here.
+    pub(super) fn owes_files(&self, volume: &str) -> bool {
+        let trash = || self.store.resolve(Path::of_stored(&trash_of(volume)));
+        self.collection_of(volume).is_some()
+            && (self.has_dead_files(volume)
+                || !self.dead_directories_of(volume).is_empty()
+                || trash().is_ok_and(|it| !self.store.directory(it).entries.is_empty()))
     }
 
     /// Whether a file of the volume, or of its trash, may be here.
@@ -122,8 +136,7 @@ impl Namespace {
     /// Drops each queue that is empty, and to which nothing here can add.
     pub(super) fn retire_queues(&mut self, at: Moment, actions: &mut Actions) {
         let will_gain = |volume: &str| {
-            let is_its_own = |dead: &String| queue_of(&dead[1..]) == queue_of(volume);
-            self.holds_part_of(volume) || self.hidden_paths(DEAD, usize::MAX).iter().any(is_its_own)
+            self.holds_part_of(volume) || !self.dead_directories_of(volume).is_empty()
         };
         let volumes = self.disposal.collecting.keys();
         let finished = volumes.filter(|it| !will_gain(it) && !self.has_dead_files(it));

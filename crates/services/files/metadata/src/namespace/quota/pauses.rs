@@ -16,8 +16,8 @@ use gridlog_machine::{Actions, Moment, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::api::Op;
-use crate::namespace::Namespace;
 use crate::namespace::command::Command;
+use crate::namespace::{Namespace, format_4};
 use crate::path::Path;
 use crate::store::EntryId;
 
@@ -102,6 +102,7 @@ impl Namespace {
         let is_paused =
             |id: &EntryId| self.counts.pauses.ends_ms.get(id).is_some_and(|&end| at.log_ms < end);
         let steps = Command::parse(command).ok()?.op.steps();
+        let steps = steps.take_while(|step| format_4::check_is_known(at.format, step).is_ok());
         steps.flat_map(|step| self.shrinking_paths(step)).flatten().find_map(
             |(path, unchanged_depth)| {
                 let above = self.layout.along(Path::parse(path).ok()?.parent());

@@ -59,8 +59,9 @@ pub fn judge<'a>(
         return Err(Redirect::Misrouted.into());
     }
     let target = evidence.entry(End::Target)?;
-    if evidence.is_collecting_volume(path) && matches!(op.general(), Op::Remove { .. }) {
-        return Err(Error::NotEmpty.into());
+    if is_volume && matches!(op.general(), Op::Remove { .. }) {
+        // Its tree is judged below.
+        evidence.target_volume().check_may_delete(at, op, Ok(false))?;
     }
     let record = next_record(at, op, is_volume, target.found.as_ref())?;
     let reply = Reply::Ok(answer(op, record.as_ref()));

@@ -43,7 +43,7 @@ use super::command::{Command, Refusal, is_compound};
 use super::import::{FirstEntry, Import};
 use super::quota::{Amounts, Room, Shortfall};
 use super::rename::Rename;
-use super::{Namespace, format_3};
+use super::{Namespace, format_3, format_4};
 use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Receipt, Redirect, Reply, partition_of};
 use crate::change::Aftermath;
 use crate::path::Path;
@@ -123,7 +123,7 @@ impl<'a> Request<'a> {
         }
         match is_compound(&op) || options.may_trash {
             true if op.width() > at.width => Err(Reply::Err(Error::Invalid)),
-            true => Compound::parse(op, path).map(Request::Compound),
+            true => Compound::parse(at.format, op, path).map(Request::Compound),
             false => Self::of_single(at, command).map_err(Reply::Err),
         }
     }
@@ -171,6 +171,11 @@ impl<'a> Request<'a> {
 
     fn ends(&self) -> [Option<Path<'_>>; 2] {
         [self.source(), Some(self.target())]
+    }
+
+    /// Whether it holds a lock in its volumes. Without one, a `trash_set` may commit between its votes and its commit point.
+    fn holds_locks(&self) -> bool {
+        !matches!(self, Request::Forget(..) | Request::QuotaGet(_) | Request::Reap)
     }
 
     /// The path that is written. For a rename that is its target.
@@ -408,8 +413,10 @@ impl Namespace {
             Err(reply) => return reply,
         };
         let evidence = &Evidence::of(transaction);
+        let is_current = request.holds_locks() || format_4::governs(at);
+        let current_ends = if is_current { request.ends() } else { [None; 2] };
         self.tracking_queues(at, request.ends(), evidence, actions, |it, actions| {
-            it.tracking_trash(request.ends(), evidence, |it| match &request {
+            it.tracking_trash(current_ends, evidence, |it| match &request {
                 Request::Compound(compound) => {
                     it.commit_compound(at, compound, (transaction, evidence), promised, actions)
                 }

@@ -19,9 +19,9 @@ use super::votes::{End, Evidence, Fact, Statement, is_large_file, large_details_
 use super::{Effect, Halt};
 use crate::api::{Error, Kind, MAX_CARRIED_BYTES, Redirect, Reply};
 use crate::change::Aftermath;
-use crate::namespace::Namespace;
 use crate::namespace::quota::Room;
 use crate::namespace::rename::{Move, Rename};
+use crate::namespace::{Namespace, format_4};
 use crate::store::{DirectoryId, Names, Place, Record, Subtrees, Usage};
 
 /// A rename may add this much memory without being paced, as any small write may.
@@ -164,7 +164,9 @@ pub fn judge<'a>(
     }
     let travels = matches!(cargo, Cargo::File | Cargo::Exported(_));
     let is_arriving = travels || rename.crosses_volumes();
-    rename.check_space(evidence.growth(target.owner), &moved, is_arriving)?;
+    let exchanged = evidence.exchanged.as_ref().filter(|_| !format_4::governs(at));
+    let displaced = moved.replaced.as_ref().or(exchanged);
+    rename.check_space(evidence.growth(target.owner), &moved.source, displaced, is_arriving)?;
     evidence.check_payload()?;
     let (source_owner, target_owner) = (source.owner, target.owner);
     let renewed = moved.renewed(at);

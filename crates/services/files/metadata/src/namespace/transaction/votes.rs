@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use gridlog_machine::{Growth, PartitionId, Payload, Transaction, Vote, Voting, codec};
 use serde::{Deserialize, Serialize};
 
-use super::compound::Report;
+use super::compound::{Legs, Report};
 use super::file_move::ShortVote;
 use super::import::{Attempt, Verdict};
 use super::{Halt, Question};
@@ -18,6 +18,7 @@ use crate::namespace::Namespace;
 use crate::namespace::command::Refusal;
 use crate::namespace::ownership::Found;
 use crate::namespace::quota::{Amounts, Room, Shortfall};
+use crate::namespace::volume::VolumeState;
 use crate::path::Path;
 use crate::search::count_slashes;
 use crate::store::{EntryId, Place, Record, Usage};
@@ -27,6 +28,8 @@ const USUAL_VOTE_BYTES: usize = 96;
 
 /// A participant's [footprint](extra_footprint) allows for about this much of an entry's details.
 pub const MAX_UNPACED_DETAILS_BYTES: usize = 1 << 10;
+/// Each step of a `txn` states about as many records as a whole rename.
+pub const STEP_FOOTPRINT_BYTES: usize = 2 * MAX_UNPACED_DETAILS_BYTES;
 
 /// Which of a write's paths a fact is about. Only a rename has a source.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -104,6 +107,16 @@ pub enum Fact<'a> {
     Omitted(End, u16),
     /// From a path's owner: it would queue any data that the write replaces.
     KeepsOverwrites,
+    /// From the home partition of a volume that is to be deleted: when the last entry of its trash expires.
+    TrashExpiry(u64),
+    /// From any holder: the latest end of the leases below the target that a recursive delete may not end.
+    LeasedUntil(u64),
+    /// From anybody: it has files that the volume's collector has yet to erase.
+    OwesFiles,
+    /// From anybody: the legs of its `Report` are large, and follow once the log has admitted their growth.
+    DefersLegs,
+    /// That later vote.
+    Legs(#[serde(borrow)] Legs<'a>),
 }
 
 impl Fact<'_> {
@@ -346,8 +359,7 @@ pub fn extra_footprint(command: &[u8]) -> usize {
     let names = count_slashes(command);
     let for_names =
         names.min(crate::api::MAX_SPLIT_DEPTH).saturating_sub(FREE_NAMES) * BYTES_PER_NAME;
-    // Each step of a `txn` states about as many records as a whole rename.
-    for_names + crate::api::txn_steps_in(command) * 2 * MAX_UNPACED_DETAILS_BYTES
+    for_names + crate::api::txn_steps_in(command) * STEP_FOOTPRINT_BYTES
 }
 
 pub fn extra_work(vote: &[u8]) -> usize {
@@ -403,6 +415,16 @@ pub struct Evidence<'a> {
     pub would_trash: bool,
     pub sends_lease: bool,
     pub keeps_overwrites: bool,
+    trash_expiry_ms: u64,
+    pub leased_until_ms: Option<u64>,
+    pub owes_files: bool,
+    /// For a leg of an exchange: the entry that leaves the target's name.
+    pub exchanged: Option<Found>,
+    /// The participants that have yet to state their legs, and the legs of those that have.
+    pub deferring: Vec<PartitionId>,
+    pub later_legs: Vec<(PartitionId, Legs<'a>)>,
+    /// The votes that have delivered a payload.
+    pub payloads: Vec<(PartitionId, &'a [u8])>,
 }
 
 #[derive(Default)]
@@ -457,7 +479,7 @@ impl<'a> Evidence<'a> {
         self.grant = Some(Ok(Amounts::new()));
         if let (Some(Ok(target)), true) = (&mut self.ends[End::Target as usize].entry, frees_target)
         {
-            (target.found, target.is_split) = (None, false);
+            (self.exchanged, target.is_split) = (target.found.take(), false);
         }
     }
 
@@ -488,7 +510,10 @@ impl<'a> Evidence<'a> {
                 Fact::NoVolume => self.has_no_volume = true,
                 Fact::Grant(grant) => self.grant = Some(grant),
                 Fact::HasPayload | Fact::Claim { .. } => self.payload = Some((voter, false)),
-                Fact::Payload { .. } => self.payload = Some((voter, true)),
+                Fact::Payload { .. } => {
+                    self.payload = Some((voter, true));
+                    self.payloads.push((voter, vote));
+                }
                 Fact::WouldGrow => self.would_grow_when_stopped = true,
                 Fact::Attempt(attempt) => self.attempts.push((voter, attempt)),
                 Fact::Verdict(verdict) => self.verdict = Some(verdict),
@@ -504,6 +529,16 @@ impl<'a> Evidence<'a> {
                 },
                 Fact::SendsLease => self.sends_lease = true,
                 Fact::WouldTrash => self.would_trash = true,
+                Fact::TrashExpiry(log_ms) => self.trash_expiry_ms = log_ms,
+                Fact::LeasedUntil(log_ms) => {
+                    self.leased_until_ms = self.leased_until_ms.max(Some(log_ms))
+                }
+                Fact::OwesFiles => self.owes_files = true,
+                Fact::DefersLegs => self.deferring.push(voter),
+                Fact::Legs(legs) => {
+                    self.deferring.retain(|&it| it != voter);
+                    self.later_legs.push((voter, legs));
+                }
                 Fact::Work(_) | Fact::LargeEntry(_) => {}
             }
         }
@@ -579,9 +614,17 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// Whether `target` is a volume that collects. Its dead files would go with it, so it may not be deleted.
-    pub fn is_collecting_volume(&self, target: Path<'_>) -> bool {
-        self.collects[End::Target as usize].is_some() && target.depth() == 1
+    pub fn awaits_payload_of(&self, voter: PartitionId) -> bool {
+        self.payload == Some((voter, false))
+    }
+
+    /// What the home partition has said of the target's volume.
+    pub fn target_volume(&self) -> VolumeState {
+        VolumeState {
+            collects: self.collects[End::Target as usize].is_some(),
+            keeps_trash: self.keeps_trash[End::Target as usize],
+            trash_expiry_ms: self.trash_expiry_ms,
+        }
     }
 
     pub fn includes(&self, partition: PartitionId) -> bool {

@@ -8,16 +8,13 @@ use gridlog_machine::parts::{Costs, UnevenRepair};
 use super::trash::large_directory;
 use super::*;
 
-const ON: Op<'_> = Op::CollectSet { path: "/v", collection: Some(Collection::Files) };
-const OFF: Op<'_> = Op::CollectSet { path: "/v", collection: None };
+pub const ON: Op<'_> = Op::CollectSet { path: "/v", collection: Some(Collection::Files) };
+pub const OFF: Op<'_> = Op::CollectSet { path: "/v", collection: None };
+pub const FORCED_OFF: Op<'_> = Op::CollectAbandon { path: "/v" };
 const NONE: [u64; 0] = [];
 
 fn list(after: Option<Receipt>, min_age_s: u64) -> Op<'static> {
     Op::CollectList { path: "/v", after, min_age_s, limit: None }
-}
-
-fn purge(path: &str) -> Op<'_> {
-    Op::RemoveAll { path, guard: Guard::default(), is_permanent: true }
 }
 
 fn collecting(paths: &[&str]) -> (Service, Vec<u64>) {
@@ -55,7 +52,7 @@ impl Service {
     }
 
     /// Forgets every dead file that a collector can find, and returns their IDs in order.
-    fn collect(&mut self) -> Vec<u64> {
+    pub fn collect(&mut self) -> Vec<u64> {
         let mut ids = Vec::new();
         for queue in self.sources().into_iter().chain([home()]) {
             while let DeadPage { entries, receipt: Some(receipt) } = self.dead_in(queue, 0) {
@@ -245,7 +242,7 @@ fn a_receipt_forgets_nothing_of_a_later_volume_of_the_same_name() {
     service.transfer("/v", "m", None, A);
     service.run(delete("/v/a")).unwrap();
     let page = service.dead_in(A, 0);
-    for op in [OFF, delete("/v"), mkdir("/v"), ON, create("/v/a", 0), delete("/v/a")] {
+    for op in [FORCED_OFF, delete("/v"), mkdir("/v"), ON, create("/v/a", 0), delete("/v/a")] {
         service.run(op).unwrap();
     }
     service.forget(&page);
@@ -261,7 +258,7 @@ fn a_volume_cannot_be_deleted_until_it_has_stopped_collecting() {
     for op in [delete("/v"), guarded, purge("/v")] {
         assert_eq!(service.run(op), Err(Error::NotEmpty));
     }
-    service.run(OFF).unwrap();
+    service.run(FORCED_OFF).unwrap();
     assert_eq!(service.run(list(None, 0)), Err(Error::Invalid));
     service.run(delete("/v")).unwrap();
     assert_eq!((service.bytes(), service.digest()), (0, 0));
@@ -276,4 +273,32 @@ fn an_uneven_restore_reports_no_file_that_is_alive_in_another_partition() {
     service.partitions.values_mut().for_each(|it| it.reconcile(&BTreeSet::new()));
     assert!(service.stat("/v/a").is_ok() && service.dead_in(B, 0).entries.is_empty());
     assert_eq!(service.run(list(None, 0)), Err(Error::Invalid));
+}
+
+#[test]
+fn collection_stops_only_once_every_deleted_file_has_been_collected() {
+    let (mut service, ids) = collecting(&["/v/a"]);
+    service.keep(1);
+    service.run(delete("/v/a")).unwrap();
+    assert_eq!(service.run(OFF), Err(Error::NotEmpty), "it is in the trash");
+    service.at.log_ms += 1000;
+    assert_eq!(service.run(OFF), Err(Error::NotEmpty), "it has expired");
+    service.reap();
+    assert_eq!(service.run(OFF), Err(Error::NotEmpty), "it is in a queue");
+    assert_eq!((service.collect(), service.run(OFF)), (ids, Ok(Answer::Done)));
+}
+
+#[test]
+fn a_subtree_that_is_still_being_freed_is_never_reported_to_a_later_volume() {
+    let mut service = large_directory();
+    service.log.is_checked = false;
+    service.run(ON).and(service.run(purge("/v/d"))).unwrap();
+    assert_eq!((service.collect(), service.run(OFF)), (vec![], Err(Error::NotEmpty)));
+    for op in [FORCED_OFF, delete("/v"), mkdir("/v"), ON] {
+        service.run(op).unwrap();
+    }
+    service.split("/v");
+    service.transfer("/v", "", None, A);
+    service.assert_idle();
+    assert_eq!(service.collect(), NONE);
 }

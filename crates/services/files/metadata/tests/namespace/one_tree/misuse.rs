@@ -12,7 +12,7 @@ use crate::checkpoints::round_trip;
 use crate::garbage::garble;
 use crate::random::Chooser;
 
-fn any_command(chooser: &mut Chooser) -> Vec<u8> {
+fn any_command(chooser: &mut Chooser, _: &mut Service) -> Vec<u8> {
     let path = &chooser.path();
     let mut command = match chooser.rng.random_range(0..12) {
         0..3 => codec::encode(&layout_change(&mut chooser.rng, path)),
@@ -29,13 +29,47 @@ fn any_command(chooser: &mut Chooser) -> Vec<u8> {
     if chooser.rng.random_bool(0.1) { garble(command, &mut chooser.rng) } else { command }
 }
 
+/// Often a command about a trash or a collector, or another compound write.
+fn any_disposal(chooser: &mut Chooser, service: &mut Service) -> Vec<u8> {
+    let (path, to) = (&chooser.path(), &chooser.path());
+    let (volume, rng) = (&format!("/{}", volume_of(path)), &mut chooser.rng);
+    let queue = *[A, B, home()].choose(rng).unwrap();
+    let txn = Txn::from_iter([delete_all(path), create(to, 1)]);
+    codec::encode(&match rng.random_range(0..24) {
+        0 => Op::TrashSet { path: volume, keep_s: *[0, 1, 1, 60].choose(rng).unwrap() },
+        1 => Op::CollectSet {
+            path: volume,
+            collection: rng.random_bool(0.8).then_some(Collection::Files),
+        },
+        2 if rng.random_bool(0.2) => Op::CollectAbandon { path: volume },
+        2..5 => {
+            let receipt = service.dead_in(queue, 0).receipt.unwrap_or(Receipt::start_of(queue));
+            Op::CollectForget { path: "/v", receipt }
+        }
+        5 => delete_all(path),
+        6 => exchange(path, to),
+        7 => txn.op(),
+        8 => match service.run(Op::TrashList { path: volume, after: None, limit: None }) {
+            Ok(Answer::Trash(page)) => {
+                Op::Undelete { to: path, id: page.entries.choose(rng).map_or(0, |it| it.id) }
+            }
+            _ => mkdir(volume),
+        },
+        _ => return any_command(chooser, service),
+    })
+}
+
+type Commands = fn(&mut Chooser, &mut Service) -> Vec<u8>;
+
 /// Starts a command on any partitions, unless it would wait for a lock.
-fn start(chooser: &mut Chooser, service: &mut Service) -> Option<Position> {
-    let command = any_command(chooser);
+fn start(chooser: &mut Chooser, service: &mut Service, commands: Commands) -> Option<Position> {
+    let command = commands(chooser, service);
     let mut all = vec![ROOT_PARTITION, A, B, home(), partition_of("/w")];
     all.shuffle(&mut chooser.rng);
     all.truncate(*[1, 1, 2, 4, 5, 5, 5, 5].choose(&mut chooser.rng).unwrap());
-    service.at.width = 2;
+    let is_compound = |op: &Op<'_>| matches!(op, Op::Txn { .. } | Op::Exchange { .. });
+    let compound = decode_command(&command).ok().map(|(op, _)| op).filter(is_compound);
+    service.at.width = compound.map_or(2, |op| op.width());
     service.send(Route::One(all[0]), true, &command);
     if all.len() == 1 && chooser.rng.random() {
         if !service.is_locked(&all, &command, false) {
@@ -48,6 +82,20 @@ fn start(chooser: &mut Chooser, service: &mut Service) -> Option<Position> {
 
 /// Logs one random record: a command, a vote, an abort or a message.
 pub fn step(chooser: &mut Chooser, service: &mut Service, undecided: &mut Vec<Position>) {
+    step_with(any_command, chooser, service, undecided);
+}
+
+/// The same, with trashes, collectors and compound writes.
+pub fn disposal_step(chooser: &mut Chooser, service: &mut Service, undecided: &mut Vec<Position>) {
+    step_with(any_disposal, chooser, service, undecided);
+}
+
+fn step_with(
+    commands: Commands,
+    chooser: &mut Chooser,
+    service: &mut Service,
+    undecided: &mut Vec<Position>,
+) {
     service.at.log_ms += 1;
     let some = undecided.choose(&mut chooser.rng).copied();
     match (chooser.rng.random_range(0..100), some) {
@@ -61,7 +109,7 @@ pub fn step(chooser: &mut Chooser, service: &mut Service, undecided: &mut Vec<Po
             }
             service.deliver(&letter);
         }
-        _ => undecided.extend(start(chooser, service)),
+        _ => undecided.extend(start(chooser, service, commands)),
     }
     undecided.retain(|&transaction| service.is_undecided(transaction));
 }
@@ -111,6 +159,11 @@ pub fn grow_split_tree(chooser: &mut Chooser, service: &mut Service) {
 #[test]
 fn the_participants_always_agree_and_the_invariants_always_hold() {
     (0..seeds(8)).for_each(|seed| run(seed, 20_000, step));
+}
+
+#[test]
+fn the_invariants_hold_while_trashes_collectors_transactions_and_splits_overlap() {
+    (0..seeds(8)).for_each(|seed| run(seed, 20_000, disposal_step));
 }
 
 #[test]

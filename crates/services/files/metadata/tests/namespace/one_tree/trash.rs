@@ -30,10 +30,18 @@ impl Service {
         self.run(Op::TrashSet { path: "/v", keep_s }).unwrap();
     }
 
-    fn trash(&mut self) -> Vec<String> {
+    pub fn trash(&mut self) -> Vec<String> {
         let op = Op::TrashList { path: "/v", after: None, limit: None };
         let Ok(Answer::Trash(page)) = self.run(op) else { panic!() };
         page.entries.into_iter().map(|entry| entry.path).collect()
+    }
+
+    /// Turns the trash on between the votes and the commit point of a collector's transaction with `A`.
+    pub fn keep_during_a_forget(&mut self) {
+        let forget = Op::CollectForget { path: "/v", receipt: Receipt::start_of(A) };
+        let undecided = self.begin(&[home(), A], forget);
+        self.keep(60);
+        assert_eq!(self.finish(undecided), DONE);
     }
 
     /// Does what the planner does in each round.
@@ -169,4 +177,34 @@ fn a_deleted_tree_of_split_directories_leaves_what_a_restore_would() {
     service.transfer("/v/d", "n", None, C);
     service.run(delete_all("/v")).unwrap();
     assert_eq!((service.bytes(), service.digest()), (0, 0));
+}
+
+#[test]
+fn a_transaction_without_a_lock_does_not_turn_a_holders_trash_off() {
+    let mut service = spread(&["/v/a", "/v/z"]);
+    let count = service.begin(&[home(), B], Op::QuotaGet { path: "/v" });
+    service.keep_during_a_forget();
+    service.finish(count);
+    service.run(delete("/v/a")).and(service.run(delete("/v/z"))).unwrap();
+    assert_eq!(service.trash(), ["/v/a", "/v/z"]);
+}
+
+#[test]
+fn a_volume_that_has_been_emptied_into_its_trash_stays_until_the_last_entry_expires() {
+    for mut service in [Service::with(&["/v/", "/v/a", "/v/z"]), spread(&["/v/a", "/v/z"])] {
+        service.keep(60);
+        for path in ["/v/z", "/v/a"] {
+            service.at.log_ms += 12_345;
+            service.run(delete(path)).unwrap();
+        }
+        service.at.log_ms += 59_999;
+        for op in [delete("/v"), delete_all("/v")] {
+            assert_eq!(service.run(op), Err(Error::NotEmpty), "{op:?}");
+        }
+        assert_eq!(service.trash(), ["/v/a"]);
+        service.at.log_ms += 1;
+        assert_eq!(service.run(delete_all("/v")), Err(Error::NotEmpty));
+        service.run(delete("/v")).unwrap();
+        assert_eq!((service.bytes(), service.digest()), (0, 0));
+    }
 }

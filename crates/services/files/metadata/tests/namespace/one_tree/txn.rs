@@ -184,9 +184,9 @@ fn a_transaction_whose_records_fit_no_vote_is_refused_at_once() {
     service.log.is_checked = false;
     let paths = Vec::from_iter((0..2 * MAX_TXN_STEPS).map(|number| format!("/v/{number}")));
     let fields = Fields { data: Some(&[0; MAX_DATA_BYTES]), ..Fields::default() };
-    paths
-        .iter()
-        .for_each(|path| _ = service.run(Op::Make { path, kind: Kind::File, fields }).unwrap());
+    // Unlike a file's, a directory's details are always stated.
+    let kind = Kind::Directory;
+    paths.iter().for_each(|path| _ = service.run(Op::Make { path, kind, fields }).unwrap());
     let txn = Txn::from_iter(paths.chunks(2).map(|pair| exchange(&pair[0], &pair[1])));
     let command = codec::encode(&txn.op());
     assert!(Namespace::extra_footprint(&command) >= 128 << 10);

@@ -1,4 +1,4 @@
-//! Decides a compound write from its first votes, apart from the quotas.
+//! Decides a compound write from its votes, apart from the quotas.
 
 use gridlog_machine::{Growth, Moment, PartitionId, Position};
 
@@ -9,6 +9,7 @@ use crate::api::{
 };
 use crate::namespace::command::Refusal;
 use crate::namespace::entry::{check_entry, check_guard, check_is_expected, check_token};
+use crate::namespace::format_4;
 use crate::namespace::quota::Amounts;
 use crate::namespace::rename::Rename;
 use crate::namespace::transaction::rename::RenameEffect;
@@ -70,22 +71,52 @@ struct Case<'a> {
     whole: &'a Evidence<'a>,
 }
 
-type Verdict<'a> = Result<(StepEffect<'a>, Answer), Refusal>;
+type Verdict<'a> = Result<(StepEffect<'a>, Answer), Halt>;
+
+/// Why the votes so far give no plan.
+pub enum NoPlan {
+    /// The write does nothing.
+    Refused(Reply),
+    /// This participant has left something out of its first vote.
+    Awaits(PartitionId),
+}
+
+impl From<NoPlan> for Reply {
+    fn from(no_plan: NoPlan) -> Reply {
+        match no_plan {
+            NoPlan::Refused(reply) => reply,
+            // The tally would have asked. Every participant finds the same, so this is safe.
+            NoPlan::Awaits(_) => Reply::Redirect(Redirect::Busy),
+        }
+    }
+}
+
+impl<R: Into<Refusal>> From<R> for NoPlan {
+    fn from(refusal: R) -> NoPlan {
+        NoPlan::Refused(refusal.into().into())
+    }
+}
 
 impl Compound<'_> {
-    /// Calls `then` with the plan, or with the reply to a write that does nothing. A plan borrows from
+    /// Calls `then` with the plan, or with the reason that there is none. A plan borrows from
     /// what is put together here, and so cannot be returned.
     pub(super) fn judge<T>(
         &self,
         at: Moment,
         whole: &Evidence<'_>,
-        then: impl FnOnce(Result<Plan<'_>, Reply>) -> T,
+        then: impl FnOnce(Result<Plan<'_>, NoPlan>) -> T,
     ) -> T {
         let mut legs = Vec::from_iter((0..2 * self.steps.len()).map(|_| whole.for_leg()));
-        for (voter, report) in &whole.reports {
-            for &(number, vote) in &report.legs {
+        let first = whole.reports.iter().map(|(voter, report)| (voter, &report.legs));
+        for (voter, stated) in first.chain(whole.later_legs.iter().map(|(voter, it)| (voter, it))) {
+            for &(number, vote) in stated {
                 legs.get_mut(usize::from(number)).into_iter().for_each(|leg| leg.add(*voter, vote));
             }
+        }
+        // A home partition sends routes in one leg at most.
+        for &(voter, vote) in &whole.payloads {
+            let leg = legs.iter_mut().find(|leg| leg.awaits_payload_of(voter));
+            leg.into_iter().for_each(|leg| leg.add(voter, vote));
         }
         for (number, leg) in legs.iter_mut().enumerate() {
             leg.assume_room(matches!(self.steps[number / 2].op, Op::Exchange { .. }));
@@ -100,12 +131,12 @@ impl Compound<'_> {
         whole: &'a Evidence<'a>,
         legs: &'a [Evidence<'a>],
         moves: &'a [Moves<'a>],
-    ) -> Result<Plan<'a>, Reply> {
+    ) -> Result<Plan<'a>, NoPlan> {
         if whole.is_unusable || legs.iter().any(|leg| leg.is_unusable) {
-            return Err(Reply::Err(Error::Invalid));
+            return Err(Error::Invalid.into());
         }
         if whole.reports.iter().any(|(_, report)| report.is_too_large) {
-            return Err(Reply::Redirect(Redirect::TooLarge));
+            return Err(Redirect::TooLarge.into());
         }
         if whole.would_trash && !whole.keeps_trash[End::Target as usize] {
             whole.home(self.ends()[1])?;
@@ -114,7 +145,10 @@ impl Compound<'_> {
         // position, which is too low if another lease has come and gone while the command waited.
         let has_several_leases = self.steps.iter().filter(|step| step.acquires()).count() > 1;
         if has_several_leases && whole.reports.iter().any(|(_, report)| report.has_waited) {
-            return Err(Reply::Redirect(Redirect::Busy));
+            return Err(Redirect::Busy.into());
+        }
+        if let Some(&voter) = whole.deferring.iter().min() {
+            return Err(NoPlan::Awaits(voter));
         }
         let (mut effects, mut answers) = (Vec::new(), Vec::new());
         let (mut growth, mut last_to_grow) = (NetGrowth::above(self), 0);
@@ -129,7 +163,13 @@ impl Compound<'_> {
             let case =
                 Case { at: Moment { position, commit, ..at }, spare, step, moves, legs, whole };
             let gains = growth.gains;
-            let (effect, answer) = case.judge(&mut growth).map_err(|it| self.refusal(index, it))?;
+            let (effect, answer) = case.judge(&mut growth).map_err(|halt| match halt {
+                Halt::Refused(refusal) => NoPlan::Refused(self.refusal(index, refusal)),
+                Halt::Ask(..) if format_4::governs(at) => {
+                    NoPlan::Refused(self.refusal(index, format_4::ROUTES_DO_NOT_FIT.into()))
+                }
+                Halt::Ask(voter, _) => NoPlan::Awaits(voter),
+            })?;
             last_to_grow = if growth.gains > gains { index } else { last_to_grow };
             effects.push(effect);
             answers.push(answer);
@@ -144,13 +184,11 @@ impl Compound<'_> {
     }
 }
 
-/// The result of an ordinary transaction's judge. It can ask only for a payload that was too large.
-fn settled(judged: Result<(Effect<'_>, Reply), Halt>) -> Result<(Effect<'_>, Answer), Refusal> {
-    match judged {
-        Ok((effect, Reply::Ok(answer))) => Ok((effect, answer)),
-        Ok(_) => unreachable!("a write that goes ahead has an answer"),
-        Err(Halt::Refused(refusal)) => Err(refusal),
-        Err(Halt::Ask(..)) => Err(Error::CrossVolume.into()),
+/// The result of an ordinary transaction's judge. It can ask only for a payload.
+fn settled(judged: Result<(Effect<'_>, Reply), Halt>) -> Result<(Effect<'_>, Answer), Halt> {
+    match judged? {
+        (effect, Reply::Ok(answer)) => Ok((effect, answer)),
+        _ => unreachable!("a write that goes ahead has an answer"),
     }
 }
 
@@ -176,6 +214,9 @@ impl<'a> Case<'a> {
             }
             Op::CollectSet { collection, .. } => {
                 evidence.entry(End::Target)?.found.ok_or(Error::NotFound)?;
+                if evidence.owes_files {
+                    return Err(Error::NotEmpty.into());
+                }
                 Ok((StepEffect::SetCollection(collection), Answer::Done))
             }
             Op::Limit { if_id, names, bytes, .. } => {
@@ -222,15 +263,16 @@ impl<'a> Case<'a> {
             return Err(Redirect::Misrouted.into());
         }
         let found = self.legs[0].entry(End::Target)?.found.ok_or(Error::NotFound)?;
-        let must_be_empty = match op {
-            // The trash goes with its volume, so this mistake could not be undone.
-            Op::RemoveAll { is_permanent, .. } => is_volume && self.keeps_trash() && !is_permanent,
-            _ => true,
-        };
-        if self.whole.is_collecting_volume(path) || must_be_empty && found.has_entries()? {
+        if is_volume {
+            self.whole.target_volume().check_may_delete(self.at, op, found.has_entries())?;
+        }
+        if matches!(op.general(), Op::Remove { .. }) && found.has_entries()? {
             return Err(Error::NotEmpty.into());
         }
         check_guard(&found.record, guard, self.at.log_ms)?;
+        if self.legs[0].leased_until_ms >= Some(self.at.log_ms) {
+            return Err(Error::LeaseHeld.into());
+        }
         let weight = found.weight()?;
         growth.lose(path, weight);
         let effect = match self.to_trash(growth)? {
@@ -245,7 +287,7 @@ impl<'a> Case<'a> {
     }
 
     /// The leg that takes what the step drops to the trash, if it goes there.
-    fn to_trash(&self, growth: &mut NetGrowth<'a>) -> Result<Option<Leg<'a>>, Refusal> {
+    fn to_trash(&self, growth: &mut NetGrowth<'a>) -> Result<Option<Leg<'a>>, Halt> {
         let Some(leg) = self.moves[1].as_ref().filter(|_| self.keeps_trash()) else {
             return Ok(None);
         };
@@ -263,7 +305,7 @@ impl<'a> Case<'a> {
         &self,
         leg: usize,
         growth: &mut NetGrowth<'a>,
-    ) -> Result<(Option<Leg<'a>>, Answer), Refusal> {
+    ) -> Result<(Option<Leg<'a>>, Answer), Halt> {
         let rename: &Rename<'_> = self.moves[leg].as_ref().expect("the step has this move");
         let (effect, mut answer) = settled(rename::judge(self.at, rename, &self.legs[leg]))?;
         let Effect::Rename(mut effect) = effect else { return Ok((None, answer)) };
@@ -340,7 +382,7 @@ impl<'a> Case<'a> {
             }
             Ok(Some(_)) => return Err(Error::Exists.into()),
             Ok(None) | Err(Refusal::Error(Error::NotFound)) => {}
-            Err(refusal) => return Err(refusal),
+            Err(refusal) => return Err(refusal.into()),
         }
         let mut reports = self.whole.reports.iter();
         let stated = reports.find_map(|(voter, report)| Some((*voter, report.existing_depth?)));

@@ -10,7 +10,8 @@
 //! | A delete or a replacement, with a trash | The write itself | What it drops moves to the trash |
 //! | Any other | The write itself | |
 //!
-//! 1. Each participant's first vote is a [`report`] with its facts for every leg.
+//! 1. Each participant's first vote is a [`report`] with its facts for every leg. Large legs, and the
+//!    routes that pass to another home partition, follow in later votes, which the log paces.
 //! 2. [`judge`] decides each step against the state before them all. No step names a path at or below
 //!    one that another changes, so their order does not matter.
 //! 3. Quotas are judged once, on the net effect. [`room`] asks those participants that must agree.
@@ -24,9 +25,10 @@ mod plain;
 mod report;
 mod room;
 
-use gridlog_machine::{Actions, Moment, Tally, Transaction, Voting, codec};
+use gridlog_machine::{Actions, LogFormat, Moment, Tally, Transaction, Voting, codec};
 
-pub use self::report::Report;
+use self::judge::NoPlan;
+pub use self::report::{Legs, Report};
 use super::Halt;
 use super::votes::{Evidence, Fact, Statement};
 use crate::api::{
@@ -34,11 +36,11 @@ use crate::api::{
     StepError, volume_of,
 };
 use crate::hidden::{ASIDE, trash_of};
-use crate::namespace::Namespace;
 use crate::namespace::command::{Command, Refusal};
 use crate::namespace::quota::Amounts;
 use crate::namespace::rename::Rename;
 use crate::namespace::trash::{arrival_path, dropped_by, entry_path};
+use crate::namespace::{Namespace, format_4};
 use crate::path::Path;
 
 /// A compound write whose steps are all well formed.
@@ -62,7 +64,8 @@ pub struct Step<'a> {
 type Moves<'a> = [Option<Rename<'a>>; 2];
 
 impl<'a> Step<'a> {
-    fn parse(op: Op<'a>, trash: &str) -> Result<Step<'a>, Error> {
+    fn parse(format: LogFormat, op: Op<'a>, trash: &str) -> Result<Step<'a>, Error> {
+        format_4::check_is_known(format, &op)?;
         Command::check_numbers(&op)?;
         let path = Path::parse(op.path())?;
         let to = op.destination().map_or(Ok(path), Path::parse)?;
@@ -127,6 +130,13 @@ impl<'a> Step<'a> {
         }
     }
 
+    /// The moves as a vote sees them. Nothing has been set aside yet.
+    fn moves_before_commit(&self) -> Moves<'_> {
+        let [first, mut second] = self.moves();
+        second.iter_mut().for_each(|rename| rename.from = self.to);
+        [first, second]
+    }
+
     /// Whether it concerns the trash as a whole, which then needs all its holders.
     fn needs_whole_trash(&self) -> bool {
         let op = self.op.general();
@@ -139,10 +149,10 @@ impl<'a> Step<'a> {
 
 impl<'a> Compound<'a> {
     /// Fails with the reply to a command that is malformed.
-    pub fn parse(op: Op<'a>, path: Path<'a>) -> Result<Compound<'a>, Reply> {
+    pub fn parse(format: LogFormat, op: Op<'a>, path: Path<'a>) -> Result<Compound<'a>, Reply> {
         let trash = trash_of(volume_of(op.destination().unwrap_or(op.path())));
         let Op::Txn { count, steps: encoded, .. } = op else {
-            let step = Step::parse(op, &trash).map_err(|error| match op {
+            let step = Step::parse(format, op, &trash).map_err(|error| match op {
                 Op::MakeAll { .. } => Reply::Ok(Answer::MadeAll { id: 0, version: 1, created: 0 }),
                 _ => Reply::Err(error),
             })?;
@@ -157,7 +167,8 @@ impl<'a> Compound<'a> {
         }
         let (mut steps, mut rest) = (Vec::with_capacity(count as usize), encoded);
         for index in 0..count {
-            let step = codec::take(&mut rest).ok().and_then(|op| Step::parse(op, &trash).ok());
+            let step =
+                codec::take(&mut rest).ok().and_then(|op| Step::parse(format, op, &trash).ok());
             let refused = Reply::Ok(Answer::Txn(Err(StepError { index, error: Error::Invalid })));
             steps.push(step.filter(|step| step.may_follow(&steps, path)).ok_or(refused)?);
         }
@@ -182,7 +193,9 @@ impl<'a> Compound<'a> {
     pub(super) fn tally(&self, at: Moment, transaction: &Transaction<'_>) -> Tally {
         let evidence = &Evidence::of(transaction);
         self.judge(at, evidence, |plan| match plan.map(|it| it.check_room(transaction, evidence)) {
-            Ok(Err(Halt::Ask(participant, _))) => Tally::Ask(participant),
+            Ok(Err(Halt::Ask(participant, _))) | Err(NoPlan::Awaits(participant)) => {
+                Tally::Ask(participant)
+            }
             _ => Tally::Commit,
         })
     }
@@ -192,7 +205,7 @@ impl Namespace {
     /// Carries out a compound write that was sent to this partition alone.
     #[inline(never)]
     pub(in crate::namespace) fn write_compound(&mut self, at: Moment, op: Op, path: Path) -> Reply {
-        let compound = match Compound::parse(op, path) {
+        let compound = match Compound::parse(at.format, op, path) {
             _ if op.width() > at.width => return Reply::Err(Error::Invalid),
             Ok(compound) => compound,
             Err(reply) => return reply,
@@ -209,7 +222,7 @@ impl Namespace {
         compound.judge(at, &Evidence::of_one(alone, self.partition, &vote), |plan| {
             let plan = match plan {
                 Ok(plan) => plan,
-                Err(reply) => return reply,
+                Err(no_plan) => return no_plan.into(),
             };
             if let Err(refusal) = self.check_own_room(&plan.growth) {
                 return compound.refusal(plan.last_to_grow, refusal);
@@ -222,7 +235,7 @@ impl Namespace {
         })
     }
 
-    /// A later vote, which is always about room.
+    /// A later vote. It has what the first one left out, or is about room.
     pub(super) fn vote_again_on_compound(
         &mut self,
         at: Moment,
@@ -230,14 +243,23 @@ impl Namespace {
         transaction: &Transaction<'_>,
         actions: &mut Actions,
     ) -> Voting {
-        compound.judge(at, &Evidence::of(transaction), |plan| {
+        let evidence = &Evidence::of(transaction);
+        if evidence.deferring.contains(&self.partition) {
+            return self.deferred_legs(at, compound, transaction).cast();
+        }
+        compound.judge(at, evidence, |plan| {
             let mut vote = Statement::default();
-            // Otherwise a lease has run out meanwhile, which settles it.
-            if let Ok(plan) = plan {
-                match self.make_room(at, transaction.position, &plan, actions) {
+            match plan {
+                Ok(plan) => match self.make_room(at, transaction.position, &plan, actions) {
                     Some(room) => vote.say(Fact::Grant(room)),
                     None => return Voting::Wait,
-                }
+                },
+                Err(NoPlan::Awaits(_)) => match self.departing_routes(compound) {
+                    Some(routes) => vote = routes,
+                    None => return Voting::Abort,
+                },
+                // A lease has run out meanwhile, which settles it.
+                Err(NoPlan::Refused(_)) => {}
             }
             vote.cast()
         })
@@ -255,7 +277,7 @@ impl Namespace {
         compound.judge(at, evidence, |plan| {
             let plan = match plan {
                 Ok(plan) => plan,
-                Err(reply) => return reply,
+                Err(no_plan) => return no_plan.into(),
             };
             let granted = match plan.check_room(transaction, evidence) {
                 Ok(granted) => granted,

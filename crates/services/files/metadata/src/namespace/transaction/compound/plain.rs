@@ -74,7 +74,7 @@ impl Namespace {
                     .check(at.log_ms, at.format, self.found(&from), self.found(place))
                     .ok()??;
                 rename
-                    .check_space(at.growth, &moved, false)
+                    .check_space(at.growth, &moved.source, moved.replaced.as_ref(), false)
                     .ok()
                     .map(|()| Write::Move(rename, from))
             }

@@ -1,32 +1,42 @@
-//! A participant's first vote on a compound write.
+//! A participant's first vote on a compound write, and the later votes that complete it.
+//!
+//! A replica holds several copies of each vote until the log has it, and nothing paces first votes. So a first
+//! vote only claims the memory for what is large, and the log admits that claim or aborts the transaction.
 
 use std::collections::BTreeSet;
 
-use gridlog_machine::{MAX_VOTE_BYTES, Moment, Transaction};
+use gridlog_machine::{MAX_LATER_VOTES, MAX_VOTE_BYTES, Moment, Transaction};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
 use super::room::Above;
 use super::{Compound, Step};
-use crate::api::{MAX_CARRIED_BYTES, Op};
-use crate::namespace::Namespace;
+use crate::api::{EndedLeases, MAX_CARRIED_BYTES, Op, partition_of};
 use crate::namespace::rename::Rename;
 use crate::namespace::transaction::rename::{ENTRY_BYTES, is_paced};
-use crate::namespace::transaction::votes::{End, Fact, Statement, extra_work, payload_of};
+use crate::namespace::transaction::votes::{
+    End, Fact, STEP_FOOTPRINT_BYTES, Statement, extra_work, payload_of,
+};
+use crate::namespace::{Namespace, format_4};
 use crate::path::Path;
-use crate::store::DirectoryId;
+use crate::store::{DirectoryId, Place};
 
 /// The most encoded entries that the legs of one write carry in a first vote. That is about what the
 /// two largest records take, which any rename may state there. A larger directory is split instead.
 const CARRIED_BYTES: usize = 16 << 10;
 /// Leaves room in a vote for the directories above the legs.
 const MAX_LEG_BYTES: usize = MAX_VOTE_BYTES / 4 * 3;
+/// So many participants can each state their legs in a later vote, and leave one for each home's grant. The
+/// footprint of a wider transaction, which every participant counts, covers its records.
+const MOST_DEFERRING: usize = MAX_LATER_VOTES - 2;
+
+/// The legs of which a participant knows anything, by their numbers, each with an ordinary vote.
+pub type Legs<'a> = Vec<(u8, &'a Bytes)>;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Report<'a> {
-    /// The legs of which the participant knows anything, by their numbers, each with an ordinary vote.
     #[serde(borrow)]
-    pub(super) legs: Vec<(u8, &'a Bytes)>,
+    pub(super) legs: Legs<'a>,
     pub(super) above: Above,
     /// From the owner of a `mkdir` with parents: how many directories of its path exist.
     pub(super) existing_depth: Option<usize>,
@@ -50,6 +60,27 @@ struct Voter<'a> {
     owns_everything: bool,
 }
 
+impl<'a> Voter<'a> {
+    fn new(at: Moment, transaction: &'a Transaction<'a>) -> Voter<'a> {
+        let options = crate::api::decode_command(transaction.command).map(|(_, options)| options);
+        let carried_bytes =
+            options.map_or(0, |it| CARRIED_BYTES.min(it.most_carried_bytes as usize));
+        Voter { at, transaction, carried_bytes, growth_bytes: 0, owns_everything: true }
+    }
+
+    fn defers(&self, compound: &Compound<'_>, leg_bytes: usize) -> bool {
+        !format_4::governs(self.at)
+            && self.transaction.participants.len() <= MOST_DEFERRING
+            && leg_bytes > compound.steps.len() * STEP_FOOTPRINT_BYTES
+            && is_paced(self.at, leg_bytes as u64)
+    }
+}
+
+fn numbered(legs: &[Statement]) -> Legs<'_> {
+    let all = (0..).zip(legs.iter().map(|leg| Bytes::new(leg.bytes())));
+    all.filter(|(_, leg)| !leg.is_empty()).collect()
+}
+
 /// About the memory that a `mkdir` with parents adds, which can be a hundred times its command.
 pub fn directories_bytes(path: Path<'_>, existing_depth: usize) -> u64 {
     ENTRY_BYTES * (path.depth() - existing_depth) as u64
@@ -63,11 +94,7 @@ impl Namespace {
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) {
-        let options = crate::api::decode_command(transaction.command).map(|(_, options)| options);
-        let carried_bytes =
-            options.map_or(0, |it| CARRIED_BYTES.min(it.most_carried_bytes as usize));
-        let mut voter =
-            Voter { at, transaction, carried_bytes, growth_bytes: 0, owns_everything: true };
+        let mut voter = Voter::new(at, transaction);
         let mut report = Report { has_waited: at.commit != at.position, ..Report::default() };
         let mut legs = Vec::new();
         for step in &compound.steps {
@@ -77,8 +104,8 @@ impl Namespace {
         if compound.steps.iter().any(|step| self.would_trash(&step.op)) {
             vote.say(Fact::WouldTrash);
         }
-        let legs = (0..).zip(legs.iter().map(|leg| Bytes::new(leg.bytes())));
-        report.legs = legs.filter(|(_, leg)| !leg.is_empty()).collect();
+        self.state_trash_expiry(at, &compound.steps[0], vote);
+        report.legs = numbered(&legs);
         if !transaction.participants.is_empty() {
             let leg_bytes: usize = report.legs.iter().map(|(_, leg)| leg.len()).sum();
             if leg_bytes > MAX_LEG_BYTES {
@@ -92,15 +119,85 @@ impl Namespace {
             let large_bytes: u64 = legs().map(|leg| payload_of(leg).growth_bytes).sum();
             let own_bytes = transaction.command.len() / transaction.participants.len();
             let growth_bytes = voter.growth_bytes + large_bytes + own_bytes as u64;
-            if large_bytes > 0 || is_paced(at, growth_bytes) {
+            if voter.defers(compound, leg_bytes) {
+                report.legs.clear();
+                vote.say(Fact::DefersLegs);
+                vote.say(Fact::Work(leg_bytes));
+                vote.say(Fact::LargeEntry(growth_bytes.max(leg_bytes as u64)));
+            } else if large_bytes > 0 || is_paced(at, growth_bytes) {
                 vote.say(Fact::LargeEntry(growth_bytes));
             }
         }
         vote.say(Fact::Report(report));
     }
 
+    /// The later vote that follows [`Fact::DefersLegs`]. The locks have kept the entries as they were.
+    pub(super) fn deferred_legs(
+        &mut self,
+        at: Moment,
+        compound: &Compound<'_>,
+        transaction: &Transaction<'_>,
+    ) -> Statement {
+        let (mut voter, mut vote) = (Voter::new(at, transaction), Statement::default());
+        let legs = compound.steps.iter().flat_map(|step| self.state_step(step, &mut voter));
+        vote.say(Fact::Legs(numbered(&Vec::from_iter(legs))));
+        vote
+    }
+
+    /// The later vote in which this home partition sends a split directory's routes to the other.
+    pub(super) fn departing_routes(&self, compound: &Compound<'_>) -> Option<Statement> {
+        let is_home = |path: Path<'_>| partition_of(path.as_str()) == self.partition;
+        let mut moves = compound.steps[0].moves_before_commit().into_iter().flatten();
+        self.payload_of_split_directory(&moves.find(|it| is_home(it.from) && !is_home(it.to))?)
+    }
+
+    fn state_trash_expiry(&self, at: Moment, step: &Step<'_>, vote: &mut Statement) {
+        if !format_4::governs(at)
+            && step.path.depth() == 1
+            && matches!(step.op.general(), Op::Remove { .. })
+            && let Some(expiry_ms) = self.last_expiry_ms(step.path.name())
+        {
+            vote.say(Fact::TrashExpiry(expiry_ms));
+        }
+    }
+
+    /// States what the step would destroy here without having asked to.
+    fn state_objections(&self, step: &Step<'_>, leg: &mut Statement) {
+        match (step.op, step.op.ended_leases()) {
+            (_, EndedLeases::All) => {}
+            (Op::RemoveAll { .. } | Op::RemoveLeased { .. }, ended) => {
+                let Ok(top) = self.store.resolve(step.path) else { return };
+                let (grants, is_ended) = (self.store.grants_below(top), ended.matcher());
+                let others = grants.iter().filter(|grant| !is_ended(grant.token));
+                others
+                    .map(|grant| grant.ends_ms)
+                    .max()
+                    .inspect(|&it| leg.say(Fact::LeasedUntil(it)));
+            }
+            (Op::CollectSet { collection: None, .. }, _) if self.owes_files(step.path.name()) => {
+                leg.say(Fact::OwesFiles);
+            }
+            _ => {}
+        }
+    }
+
+    /// States one end of a leg. A file's large details are left out unless the leg needs them.
+    fn state_end<'a>(
+        &self,
+        (end, path): (End, Path<'a>),
+        needs_details: bool,
+        voter: &Voter<'_>,
+        leg: &mut Statement,
+    ) -> Option<Place<'a>> {
+        match needs_details || format_4::governs(voter.at) {
+            true => self.state_path(end, path, voter.transaction, leg),
+            false => self.state_path_in_outline(end, path, voter.transaction, leg),
+        }
+    }
+
     fn state_step(&mut self, step: &Step<'_>, voter: &mut Voter<'_>) -> [Statement; 2] {
-        let (transaction, [first_move, second_move]) = (voter.transaction, step.moves());
+        let (transaction, [first_move, second_move]) =
+            (voter.transaction, step.moves_before_commit());
         let mut first = Statement::new(voter.at.growth);
         match (&first_move, step.op.general()) {
             (Some(rename), Op::Undelete { .. }) => {
@@ -112,31 +209,38 @@ impl Namespace {
                 self.state_directory(step.path, transaction, &mut first);
                 voter.owns_everything &= self.locate(step.path).is_ok();
             }
-            (None, _) => {
-                let place = self.state_path(End::Target, step.path, transaction, &mut first);
+            (None, op) => {
+                let keeps_record = matches!(op, Op::Update { .. } | Op::Lease { .. });
+                let place =
+                    self.state_end((End::Target, step.path), keeps_record, voter, &mut first);
                 voter.owns_everything &= place.is_some() || step.is_check();
+                if !format_4::governs(voter.at) {
+                    self.state_objections(step, &mut first);
+                }
             }
         }
         let is_exchange = matches!(step.op, Op::Exchange { .. });
         let mut second = Statement::default();
-        if let Some(mut rename) =
+        if let Some(rename) =
             second_move.filter(|_| is_exchange || self.keeps_trash(step.to.as_str()))
         {
-            // Nothing has been set aside yet.
-            (rename.from, second) = (step.to, Statement::new(voter.at.growth));
+            second = Statement::new(voter.at.growth);
             self.state_move(&rename, voter, &mut second);
         }
         [first, second]
     }
 
-    /// As an ordinary rename's first vote, but with its payload. There may be more legs than later votes.
+    /// As an ordinary rename's first vote, but with the entries that move. There may be more legs than later votes.
     fn state_move(&self, rename: &Rename<'_>, voter: &mut Voter<'_>, leg: &mut Statement) {
-        let from = self.state_path(End::Source, rename.from, voter.transaction, leg);
-        let to = self.state_path(End::Target, rename.to, voter.transaction, leg);
+        let travels = self.locate(rename.to).is_err();
+        let from = self.state_end((End::Source, rename.from), travels, voter, leg);
+        let to = self.state_end((End::Target, rename.to), false, voter, leg);
         voter.owns_everything &= from.is_some() && to.is_some();
         self.state_table_for_rename(voter.at, rename, voter.transaction, leg);
         self.state_leases(voter.at, rename, leg);
+        let has_routes = partition_of(rename.from.as_str()) != partition_of(rename.to.as_str());
         if leg.claims_payload()
+            && (!has_routes || format_4::governs(voter.at))
             && let Some(payload) = self.payload_of_split_directory(rename)
             && payload.bytes().len() <= MAX_CARRIED_BYTES as usize
         {

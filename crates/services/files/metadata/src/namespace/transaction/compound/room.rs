@@ -128,11 +128,14 @@ impl Plan<'_> {
         for number in split {
             needed.insert(evidence.home(self.growth.directories[number].path)?);
         }
+        let later = transaction.votes.get(transaction.participants.len()..).unwrap_or_default();
+        // The votes that complete the legs come before those about room.
+        let (for_legs, later) =
+            later.split_at(later.len().min(evidence.later_legs.len() + evidence.payloads.len()));
         // Once the limited directories are split, the home partition speaks for them all.
-        if needed.len() > MAX_LATER_VOTES {
+        if for_legs.len() + needed.len() > MAX_LATER_VOTES {
             return Err(Redirect::NeedsSplit.into());
         }
-        let later = transaction.votes.get(transaction.participants.len()..).unwrap_or_default();
         let mut granted = Amounts::new();
         for participant in needed {
             let vote = later.iter().find(|vote| vote.voter == participant);

@@ -1,0 +1,39 @@
+//! The rules of log format 4 and earlier, where they differ from today's.
+//!
+//! Beside those that are here:
+//!
+//! - A recursive delete ignored the leases below it, and collection could stop while files were owed.
+//! - A subtree that was being freed stayed tied to the name of a queue that had been closed.
+//! - An exchange needed the space of two renames to free names, of which one had a single byte.
+//! - A compound write stated everything in its first votes.
+
+use gridlog_machine::{LogFormat, Moment};
+
+use super::command::Refusal;
+use super::volume::VolumeState;
+use crate::api::{Error, Op};
+
+/// What a compound write gave if the routes that it moved did not fit in a first vote.
+pub const ROUTES_DO_NOT_FIT: Error = Error::CrossVolume;
+
+#[inline]
+pub fn governs(at: Moment) -> bool {
+    at.format < LogFormat::V5
+}
+
+/// Refuses an operation that did not decode in this format.
+#[inline]
+pub fn check_is_known(format: LogFormat, op: &Op<'_>) -> Result<(), Error> {
+    if op.needs_format_5() && format < LogFormat::V5 { Err(Error::Invalid) } else { Ok(()) }
+}
+
+/// The entries in a trash did not keep its volume from being deleted.
+pub fn volume_must_stay(
+    volume: VolumeState,
+    delete: Op<'_>,
+    has_entries: Result<bool, Refusal>,
+) -> Result<bool, Refusal> {
+    let is_guarded =
+        volume.keeps_trash && matches!(delete, Op::RemoveAll { is_permanent: false, .. });
+    Ok(volume.collects || is_guarded && has_entries?)
+}

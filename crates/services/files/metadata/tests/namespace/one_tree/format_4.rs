@@ -1,0 +1,98 @@
+//! A log of format 4 has the effect that release 0.2 gave it, and format 5 repairs what that left wrong.
+
+use gridlog_machine::parts::{Costs, Transactions};
+use gridlog_machine::{Growth, Locks, LogFormat};
+
+use super::collection::{FORCED_OFF, OFF, ON};
+use super::large_votes::spread_tables;
+use super::*;
+use crate::checkpoints::round_trip;
+
+/// The names of `/v` before `m` are in `A`.
+fn old_service() -> Service {
+    let mut service = Service::new();
+    service.at.format = LogFormat::V4;
+    for op in [mkdir("/v"), mkdir("/v/dir"), create("/v/dir/f", 1), create("/v/file", 1)] {
+        service.run(op).unwrap();
+    }
+    service.split("/v");
+    service.transfer("/v", "", Some("m"), A);
+    service
+}
+
+#[test]
+fn a_flag_that_was_left_wrong_is_repaired_before_the_first_delete_of_format_5() {
+    let mut service = old_service();
+    service.keep_during_a_forget();
+    service.run(delete("/v/dir/f")).unwrap();
+    service.at.format = LogFormat::V5;
+    service.run(delete("/v/file")).unwrap();
+    assert_eq!(service.trash(), ["/v/file"]);
+}
+
+#[test]
+fn the_repair_costs_a_volume_without_a_trash_one_transaction_even_across_restarts() {
+    let mut service = old_service();
+    service.at.format = LogFormat::V5;
+    service.log.is_checked = true;
+    assert_eq!(service.cost_of(delete("/v/file")), (2, 0));
+    service.partitions = round_trip(&service).partitions;
+    assert_eq!((service.cost_of(delete("/v/dir/f")), service.trash()), ((0, 0), vec![]));
+}
+
+#[test]
+fn deletes_and_the_end_of_collection_are_refused_for_less() {
+    let mut service = old_service();
+    service.acquire("/v/dir/f", 1000).unwrap();
+    service.run(ON).and(service.run(delete("/v/file"))).unwrap();
+    service.keep(60);
+    service.run(delete_all("/v/dir")).and(service.run(OFF)).unwrap();
+    for op in [delete("/v"), delete_all("/v")] {
+        assert_eq!(service.clone().run(op), Ok(Answer::Done));
+    }
+}
+
+#[test]
+fn exchanges_are_refused_for_more() {
+    let mut service = old_service();
+    service.at.growth = Growth::Stopped;
+    assert_eq!(service.run(exchange("/v/dir", "/v/file")), Err(Error::NoSpace));
+    service.at.growth = Growth::Allowed;
+    service.run(purge("/v")).unwrap();
+    spread_tables(&mut service);
+    assert_eq!(service.run(exchange("/v/t", "/w/t")), Err(Error::CrossVolume));
+}
+
+fn locked_ranges(format: LogFormat, command: &[u8]) -> usize {
+    let mut locks = Locks::default();
+    locks.set_format(format);
+    Namespace::locks(command, true, &mut locks);
+    locks.ranges().len()
+}
+
+#[test]
+fn an_operation_of_format_5_is_treated_as_bytes_that_do_not_decode() {
+    let treatment = |command: &[u8]| {
+        let mut service = old_service();
+        service.at.width = 3;
+        let (at, routes) = (service.at, [Route::One(A), Route::many([home(), A])]);
+        let would_fail = service.partition(A).would_fail(at, command, true);
+        let replies = routes.map(|route| service.send(route, false, command));
+        let account = Namespace::account_of(A, command);
+        (would_fail, replies, account, locked_ranges(at.format, command), service.digest())
+    };
+    let as_step = |steps: &[u8]| codec::encode(&Op::Txn { path: "/v", count: 1, steps });
+    for op in [delete_all("/v/dir").ending_leases(EndedLeases::All), FORCED_OFF] {
+        let (new, unknown) = (codec::encode(&op), [127]);
+        assert_eq!(treatment(&new), treatment(&unknown));
+        assert_eq!(treatment(&as_step(&new)), treatment(&as_step(&unknown)));
+        assert_eq!(locked_ranges(LogFormat::V5, &new), 1);
+    }
+}
+
+#[test]
+fn an_atomic_import_locks_nothing_before_format_4() {
+    let mut command = codec::encode(&gridlog_metadata::ImportBatch::new("/v").op());
+    Options { is_atomic: true, ..Options::default() }.append_to(&mut command);
+    assert_eq!([LogFormat::V3, LogFormat::V4].map(|it| locked_ranges(it, &command)), [0, 1]);
+}
