@@ -80,12 +80,12 @@ impl<S: StateMachine> Lane<S> {
         after: Option<Position>,
         spread_until: Position,
     ) -> Result<(Vec<&Changes>, Position), Miss> {
-        let recorded_after = self.global.watches.recorded_after(scope).ok_or(Miss::NotRecording)?;
         let ready = self.global.last_position();
         let after = after.unwrap_or(ready);
         if after > ready {
             return Err(Miss::EndsAt(ready));
         }
+        let recorded_after = self.global.watches.recorded_after(scope).ok_or(Miss::NotRecording)?;
         if !scope.spans_lanes() && spread_until > after {
             return Err(Miss::Spread);
         }

@@ -71,6 +71,7 @@ fn only_watched_partitions_record_and_only_from_then_on() {
     assert!(matches!(ask(&mut cluster, 1, FIRST, 0), Err(Miss::KeptAfter(Position(1), _))));
     assert_eq!(ask(&mut cluster, 1, FIRST, 4), Err(Miss::EndsAt(Position(3))));
     assert_eq!(ask(&mut cluster, 2, FIRST, 1), Err(Miss::NotRecording));
+    assert_eq!(ask(&mut cluster, 2, FIRST, 4), Err(Miss::EndsAt(Position(3))));
     cluster.add_broadcast(Broadcast::Watch(Scope::All));
     cluster.tick(0);
     assert!(matches!(ask(&mut cluster, 1, Scope::All, 1), Err(Miss::KeptAfter(Position(3), _))));
