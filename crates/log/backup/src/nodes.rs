@@ -57,7 +57,7 @@ pub async fn restore<S: StateMachine>(
     check_all_vacant()?;
     discard(&work)?;
     RealFs::new(&work)?.replace_file(UNFINISHED_FILE, &[])?;
-    let mut disputed = Disputed::new();
+    let mut disputed = Disputed::default();
     if !targets.is_empty() {
         let made = write_checkpoints::<S>(place, manifest, config, &targets, &work, progress).await;
         disputed = made.inspect_err(|_| _ = discard(&work))?;

@@ -1,7 +1,6 @@
 //! Verifies a backup, replays each of its shards, and distributes their partitions to the replicas
 //! of a new cluster.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -12,6 +11,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use gridlog_cluster::Config;
 use gridlog_execution::release_0_1::Unfinished;
 use gridlog_execution::{GlobalState, Snapshot};
+pub use gridlog_protocol::uneven::Disputed;
 use gridlog_protocol::uneven::{Comparison, Repairs};
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
@@ -36,9 +36,6 @@ const LANES_PER_CORE: usize = 4;
 /// The lanes wait for each other once in this much of the journal. A shorter stretch often has
 /// work for only one or two of them.
 const REPLAYED_AT_ONCE_BYTES: u64 = 64 << 20;
-
-/// What the shards of an uneven backup disagree about. See [`StateMachine::add_shared_state`].
-pub type Disputed = BTreeSet<String>;
 
 /// Says which format a part should have.
 type FormatOf = fn(&[u8]) -> Format;
@@ -176,9 +173,11 @@ impl Replay<'_> {
         scratch: &F,
     ) -> Result<Disputed, Error> {
         let (Replay { place, manifest, .. }, mut global) = (self, None);
-        let repairs = self.find_repairs::<S, F>(scratch).await?;
-        let reconciled = |mut snapshot: Snapshot<S>| {
-            repairs.iter().for_each(|repairs| repairs.apply(snapshot.machine_mut()));
+        let mut repairs = self.find_repairs::<S, F>(scratch).await?;
+        let mut reconciled = |mut snapshot: Snapshot<S>| {
+            repairs
+                .iter_mut()
+                .for_each(|it| it.apply(snapshot.partition(), snapshot.machine_mut()));
             snapshot
         };
         let mut unfinished = Unfinished::default();
@@ -189,7 +188,8 @@ impl Replay<'_> {
             let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
             check_whole(place, manifest, owners, copy.shard, at.slot())?;
             let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
-            let snapshots = source_shard.snapshots(owners).ok_or_else(lacking)?.map(reconciled);
+            let snapshots =
+                source_shard.snapshots(owners).ok_or_else(lacking)?.map(&mut reconciled);
             let snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
             // Each partition is then freed by the thread that writes it.
             drop(source_shard);
@@ -207,7 +207,7 @@ impl Replay<'_> {
             return Err(incoherent(place, fault));
         }
         recipients.finish(global, manifest.slot)?;
-        Ok(repairs.map(|repairs| repairs.disputed).unwrap_or_default())
+        Ok(repairs.map(Repairs::into_report).unwrap_or_default())
     }
 
     /// Replays an uneven backup once beforehand, to compare its shards. Gives `None` for any other.
@@ -221,12 +221,13 @@ impl Replay<'_> {
         for copy in &self.manifest.shards {
             let files = scratch.folder(&copy.shard.to_string())?;
             let source_shard = load::<S, F>(self, copy, files.clone()).await?;
+            let end = source_shard.global().last_position();
             for mut snapshot in source_shard.snapshots(&uneven.owners).into_iter().flatten() {
-                comparison.add(snapshot.machine_mut());
+                comparison.add(snapshot.partition(), end, snapshot.machine_mut());
             }
             files.list()?.iter().try_for_each(|name| files.remove(name))?;
         }
-        Ok(Some(comparison.finish()))
+        Ok(Some(comparison.finish(self.old.generation().last_position())))
     }
 }
 

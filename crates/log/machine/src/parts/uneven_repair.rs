@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Parts;
 use crate::StateMachine;
+use crate::uneven::{Disputed, Duplicate, Items};
 
 /// Makes partitions agree again when they are restored as of different positions. A machine needs
 /// this part only if it has an invariant that spans partitions.
@@ -35,6 +36,17 @@ pub trait UnevenRepair: StateMachine {
 
     /// Replaces the IDs that stand for more than one thing in an uneven backup.
     fn replace_ids(&mut self, _ambiguous: &BTreeSet<u64>) {}
+
+    /// Lists the items that only one partition may have. It is for those that are too many for
+    /// [`add_unique_ids`](Self::add_unique_ids), or of which one copy must keep its ID.
+    fn items(&self) -> Vec<Items> {
+        Vec::new()
+    }
+
+    /// Is given those of this partition's [`items`](Self::items) of which another copy is the original,
+    /// and may change what the operator is told. It is called for every partition, after
+    /// [`settle_claims`](Self::settle_claims) and before [`replace_ids`](Self::replace_ids).
+    fn resolve_duplicates(&mut self, _duplicates: &[Duplicate], _report: &mut Disputed) {}
 }
 
 /// The methods of [`UnevenRepair`], as the log calls them.
@@ -46,6 +58,8 @@ pub struct RepairCalls<S> {
     pub settle_claims: fn(&mut S, &[Vec<u8>]),
     pub add_unique_ids: fn(&S, &mut Vec<(u64, u64)>),
     pub replace_ids: fn(&mut S, &BTreeSet<u64>),
+    pub items: fn(&S) -> Vec<Items>,
+    pub resolve_duplicates: fn(&mut S, &[Duplicate], &mut Disputed),
 }
 
 impl<S: StateMachine> RepairCalls<S> {
@@ -56,6 +70,8 @@ impl<S: StateMachine> RepairCalls<S> {
         settle_claims: |_, _| {},
         add_unique_ids: |_, _| {},
         replace_ids: |_, _| {},
+        items: |_| Vec::new(),
+        resolve_duplicates: |_, _, _| {},
     };
 }
 
@@ -69,6 +85,8 @@ impl<S: UnevenRepair> Parts<S> {
             settle_claims: S::settle_claims,
             add_unique_ids: S::add_unique_ids,
             replace_ids: S::replace_ids,
+            items: S::items,
+            resolve_duplicates: S::resolve_duplicates,
         };
         self
     }

@@ -195,6 +195,13 @@ impl Backup {
 
     async fn make_host(&self, config: &Config, data: &Path, args: &Args) -> anyhow::Result<()> {
         check_made_for(&self.place, &self.manifest, config)?;
+        // Release 0.2 repairs an uneven backup differently, and another host might restore with it.
+        ensure!(
+            self.manifest.uneven.is_none()
+                || config.first.format >= gridlog_protocol::LogFormat::V5,
+            "every host must repair an uneven backup alike, so its new cluster cannot be of log \
+             format 4; make the configuration again with this release, and restore every host with it"
+        );
         let members = members_on(config, args.host.as_deref())?;
         let grounds = if args.unrecorded { Grounds::Unrecorded } else { Grounds::Recorded };
         self.make_nodes(config, &members, data, grounds).await?;
@@ -247,7 +254,10 @@ impl Backup {
 }
 
 fn warn_of_disputes(disputed: Disputed) -> anyhow::Result<()> {
-    for volume in disputed {
+    for repair in disputed.repairs {
+        say!("UNEVEN: {}", escape::line(&repair))?;
+    }
+    for volume in disputed.names {
         say!(
             "UNEVEN: the shards disagree about the layout of volume {}; it refuses writes that \
              need several partitions, so copy its data to a new volume",

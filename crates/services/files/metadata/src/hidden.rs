@@ -26,6 +26,11 @@ pub fn trash_of(volume: &str) -> String {
     path_for(TRASH, volume)
 }
 
+/// The name that a volume and its trash have in common, given the top-level name of either.
+pub fn family_of(top: &str) -> String {
+    if is_hidden(top.as_bytes()) { top.into() } else { trash_of(top)[1..].into() }
+}
+
 /// The path of the queue for the files below a top-level name: a volume, a trash or a dead directory.
 pub fn queue_of(top: &str) -> String {
     let of_dead = || Some(top.strip_prefix(DEAD)?.split_once('-').unwrap_or_default().1);

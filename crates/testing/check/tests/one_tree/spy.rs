@@ -10,6 +10,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use gridlog_machine::parts::{ChangeFeed, Costs, Parts, Routing, Transactions, UnevenRepair};
+use gridlog_machine::uneven::{Disputed, Duplicate, Items};
 use gridlog_machine::{
     Actions, Growth, Locks, Moment, Participants, PartitionId, Position, Reading, StateMachine,
     Tally, Transaction, Voting,
@@ -332,5 +333,13 @@ impl UnevenRepair for Spy {
 
     fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
         self.1.replace_ids(ambiguous);
+    }
+
+    fn items(&self) -> Vec<Items> {
+        self.1.items()
+    }
+
+    fn resolve_duplicates(&mut self, duplicates: &[Duplicate], report: &mut Disputed) {
+        self.1.resolve_duplicates(duplicates, report);
     }
 }

@@ -5,6 +5,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use gridlog_machine::parts::{ChangeFeed, Costs, Parts, Routing, Transactions, UnevenRepair};
+use gridlog_machine::uneven::{Disputed, Duplicate, Items};
 use gridlog_machine::{Actions, Growth, Locks, Payload, Reading, Tally, Transaction, Voting};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, Wanted, decode_command};
@@ -357,5 +358,13 @@ impl UnevenRepair for Spy {
 
     fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
         self.namespace.replace_ids(ambiguous);
+    }
+
+    fn items(&self) -> Vec<Items> {
+        self.namespace.items()
+    }
+
+    fn resolve_duplicates(&mut self, duplicates: &[Duplicate], report: &mut Disputed) {
+        self.namespace.resolve_duplicates(duplicates, report);
     }
 }

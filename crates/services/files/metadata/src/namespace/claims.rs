@@ -4,29 +4,99 @@
 //! transfer is only half in the backup, a range has two claimants or none, or the routing table names
 //! another than its claimant. A page that reached such a range could never be joined.
 //!
-//! Every partition works out the same table from all the claims, and takes its own part of it.
+//! Every partition works out the same table from all the claims, and takes its own part of it. One that
+//! is left without a range drops what it has, which no request could reach or delete.
+//!
+//! A home partition also claims its volumes, so that the catalogue and the holders can mend their copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridlog_machine::{PartitionId, codec};
+use gridlog_machine::{Actions, PartitionId, codec};
+use serde::{Deserialize, Serialize};
 
 use super::Namespace;
-use crate::api::{DEFAULT_DIRECTORY_MODE, partition_of, volume_of};
+use crate::api::{DEFAULT_DIRECTORY_MODE, ROOT_PARTITION, partition_of, volume_of};
+use crate::hidden::{family_of, is_hidden};
 use crate::layout::Ranges;
 use crate::path::Path;
 use crate::store::{EntryId, Record};
 
-/// One partition's split directories, by their paths.
-type Claims = (PartitionId, Vec<(String, Ranges)>);
+#[derive(Serialize, Deserialize)]
+struct Claims {
+    /// It comes first, so that it can be read alone.
+    partition: PartitionId,
+    /// Its split directories, by their paths.
+    rows: Vec<(String, Ranges)>,
+    /// The volumes whose home it is, by their names.
+    volumes: BTreeMap<String, Volume>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Volume {
+    record: Record,
+    keeps_trash: bool,
+}
+
 /// What each partition that knows a directory to be split has for its ranges.
 type Views = BTreeMap<PartitionId, Ranges>;
+
+fn decode(claims: &[u8]) -> Claims {
+    codec::decode(claims).expect("it was just encoded")
+}
 
 impl Namespace {
     pub(super) fn encode_claims(&self) -> Option<Vec<u8>> {
         let all = self.layout.below(EntryId::ROOT);
         let rows = all.map(|split| (self.layout.path_of(split.row.id), split.row.ranges.clone()));
-        let claims: Claims = (self.partition, rows.collect());
-        (!self.layout.is_empty()).then(|| codec::encode(&claims))
+        let own_volume = |name: String| {
+            let is_own = !is_hidden(name.as_bytes()) && partition_of(&name) == self.partition;
+            let record = self.hidden_record(&format!("/{name}")).filter(|_| is_own)?;
+            let keeps_trash = self.keeps_trash(&name);
+            Some((name, Volume { record, keeps_trash }))
+        };
+        let volumes = self.volumes_and_trashes().into_iter().filter_map(own_volume).collect();
+        let claims = Claims { partition: self.partition, rows: rows.collect(), volumes };
+        (!claims.rows.is_empty() || !claims.volumes.is_empty()).then(|| codec::encode(&claims))
+    }
+
+    /// Makes the catalogue's entries, or a holder's flags for trashes, agree with the volumes' homes.
+    pub(super) fn take_the_homes_word(&mut self, claims: &[Vec<u8>]) {
+        let is_catalogue = self.partition == ROOT_PARTITION;
+        let mut guests = self.volumes_and_trashes();
+        guests.retain(|name| !is_hidden(name.as_bytes()) && partition_of(name) != self.partition);
+        if guests.is_empty() && !is_catalogue {
+            return;
+        }
+        let homes = BTreeSet::from_iter(guests.iter().map(|name| partition_of(name)));
+        let is_needed = |claims: &&Vec<u8>| {
+            is_catalogue
+                || codec::take(&mut &claims[..]).is_ok_and(|it: PartitionId| homes.contains(&it))
+        };
+        let volumes =
+            BTreeMap::from_iter(claims.iter().filter(is_needed).flat_map(|it| decode(it).volumes));
+        if is_catalogue {
+            guests
+                .iter()
+                .for_each(|name| self.set_entry(Path::of_stored(&format!("/{name}")), None));
+            for (name, volume) in &volumes {
+                self.set_entry(Path::of_stored(&format!("/{name}")), Some(&volume.record));
+            }
+        }
+        for name in &guests {
+            match volumes.get(name) {
+                Some(volume) => self.note_trash(name, volume.keeps_trash && !is_catalogue),
+                None => self.drop_part(name),
+            }
+        }
+    }
+
+    /// Drops all that is here of a volume, or of a trash.
+    fn drop_part(&mut self, top: &str) {
+        self.discard(Path::of_stored(&format!("/{top}")), &mut Actions::default());
+        self.note_trash(top, false);
+        if self.volumes_and_trashes().iter().all(|other| family_of(other) != family_of(top)) {
+            self.end_dispute(top);
+        }
     }
 
     pub(super) fn take_settled_ranges(&mut self, claims: &[Vec<u8>]) {
@@ -50,14 +120,23 @@ impl Namespace {
                 self.set_split_entry(id, Some(&record));
             }
         }
+        let is_unreached = |(name, id): &(&String, &EntryId)| {
+            partition_of(name) != self.partition
+                && !self.layout[**id].totals.is_held_by(self.partition)
+        };
+        let unreached = self.layout.children(EntryId::ROOT).iter().filter(is_unreached);
+        for name in Vec::from_iter(unreached.map(|(name, _)| name.clone())) {
+            self.drop_part(&name);
+        }
     }
 }
 
-fn settled_table(claims: &[Vec<u8>], volumes: &BTreeSet<String>) -> BTreeMap<String, Ranges> {
+fn settled_table(claims: &[Vec<u8>], disputed: &BTreeSet<String>) -> BTreeMap<String, Ranges> {
     let mut directories = BTreeMap::<String, Views>::new();
-    for encoded in claims {
-        let (partition, rows): Claims = codec::decode(encoded).expect("it was just encoded");
-        for (path, ranges) in rows.into_iter().filter(|row| volumes.contains(volume_of(&row.0))) {
+    let families = BTreeSet::from_iter(disputed.iter().map(|name| family_of(name)));
+    for Claims { partition, mut rows, .. } in claims.iter().map(|it| decode(it)) {
+        rows.retain(|(path, _)| families.contains(&family_of(volume_of(path))));
+        for (path, ranges) in rows {
             directories.entry(path).or_default().insert(partition, ranges);
         }
     }

@@ -27,6 +27,7 @@ mod claims;
 mod collection;
 mod command;
 mod departures;
+mod duplicates;
 mod entry;
 mod format_3;
 mod format_4;
@@ -61,6 +62,7 @@ use gridlog_machine::checked::Checked;
 use gridlog_machine::parts::{
     ChangeFeed, Costs, Parts, Release01Replay, Routing, Transactions, UnevenRepair,
 };
+use gridlog_machine::uneven::{Disputed, Duplicate, Items};
 use gridlog_machine::{
     Actions, Locks, LogFormat, Moment, Participant, Participants, PartitionId, Position, Reading,
     StateMachine, Tally, Transaction, Voting, codec,
@@ -358,6 +360,7 @@ impl UnevenRepair for Namespace {
 
     fn settle_claims(&mut self, claims: &[Vec<u8>]) {
         self.take_settled_ranges(claims);
+        self.take_the_homes_word(claims);
     }
 
     fn add_unique_ids(&self, ids: &mut Vec<(u64, u64)>) {
@@ -366,6 +369,15 @@ impl UnevenRepair for Namespace {
 
     fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
         self.renumber_directories(ambiguous);
+    }
+
+    fn items(&self) -> Vec<Items> {
+        self.entry_ids()
+    }
+
+    fn resolve_duplicates(&mut self, duplicates: &[Duplicate], report: &mut Disputed) {
+        self.separate_duplicates(duplicates, &mut report.repairs);
+        self.name_disputed_volumes(&mut report.names);
     }
 }
 

@@ -64,6 +64,12 @@ pub fn entry_path(trash: &str, id: u64) -> String {
     format!("{trash}/e{id:016x}")
 }
 
+/// The ID under which the entry at `path` is filed, if it is at the top of a trash.
+pub fn id_in_trash(path: Path<'_>) -> Option<u64> {
+    let digits = path.name().strip_prefix('e').filter(|_| path.depth() == 2)?;
+    u64::from_str_radix(digits, 16).ok()
+}
+
 /// Where an entry is for a moment. A command does not show the ID that will name it.
 pub fn arrival_path(trash: &str) -> String {
     [trash, "/arriving"].concat()
@@ -250,7 +256,10 @@ impl Namespace {
     /// Files the entry that has just arrived in the trash from `path`.
     pub(super) fn file_in_trash(&mut self, at: Moment, trash: &str, id: u64, path: Path<'_>) {
         let name = entry_path(trash, id);
-        // An uneven backup can have a file at two paths, and the later delete counts.
+        // A restore of an uneven backup by release 0.2 could leave two files with one ID.
+        if !format_4::governs(at) {
+            self.refile_under_free_id(trash, id);
+        }
         self.discard(Path::of_stored(&name), &mut Actions::default());
         self.remove_notes(trash, id);
         let arrived = arrival_path(trash);
@@ -270,6 +279,27 @@ impl Namespace {
         self.set_entry(Path::of_stored(&format!("{trash}/{}", note_name(id))), Some(&note));
         self.set_entry(Path::of_stored(&queue_path(trash, &note)), Some(&queued));
         self.expire_a_few(at, trash);
+    }
+
+    /// Makes way for another file with this ID. The one that is there keeps its record.
+    fn refile_under_free_id(&mut self, trash: &str, id: u64) {
+        let (path, note_path) = (entry_path(trash, id), |id| format!("{trash}/{}", note_name(id)));
+        let is_file = self.hidden_record(&path).is_some_and(|it| !it.is_directory());
+        let Some(note) = is_file.then(|| self.hidden_record(&note_path(id))).flatten() else {
+            return;
+        };
+        // A log does not reach the upper half of all numbers.
+        let mut ids = (0..MAX_NUMBER - id / 2).rev();
+        let free = ids.find(|&it| self.hidden_record(&entry_path(trash, it)).is_none());
+        let note = Record { id: free.expect("the numbers do not run out"), ..note };
+        self.remove_notes(trash, id);
+        self.rename_in_place(
+            Path::of_stored(&path),
+            Path::of_stored(&entry_path(trash, note.id)).name(),
+        );
+        self.set_entry(Path::of_stored(&note_path(note.id)), Some(&note));
+        let queued = Record { details: Default::default(), ..note };
+        self.set_entry(Path::of_stored(&queue_path(trash, &queued)), Some(&queued));
     }
 
     pub(super) fn remove_notes(&mut self, trash: &str, id: u64) {

@@ -4,14 +4,16 @@
 //!
 //! - They may disagree about a volume's layout. A range then has two owners or none, and a
 //!   transaction would break an invariant and stop every replica. Such a volume is *disputed*, and
-//!   refuses all transactions. What it has can still be read and deleted, once its
+//!   refuses other transactions. What it has can still be read and deleted, once its
 //!   [claims](super::claims) are settled. Its trash stays, so a delete away from its home must be permanent.
+//!   A volume and its trash are disputed together. A recursive delete of the volume ends the dispute.
 //! - In any split volume, a holder may have escrow that the home partition does not know of, and a
 //!   count may wait for a report that was lost. So all escrow is dropped, and counted afresh.
 //! - A directory whose rename was half done may be at two paths, with all that is below it. The layout
 //!   is keyed by ID, so each copy gets a new one.
-//! - A file may be at two paths, or be dead in one partition and alive in another. A store could then be
-//!   told to erase contents that are in use, so every volume stops [collecting](super::collection).
+//! - A file may be in two places, which [`duplicates`](super::duplicates) deals with. Both copies may name the
+//!   same contents, or the file may be in a queue too, so every volume stops [collecting](super::collection).
+//! - The catalogue and the holders keep copies of a volume's facts. They take the home's, by its claims.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,11 +22,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Namespace;
 use super::collection::QUEUE_ID;
-use crate::api::{MAX_NUMBER, volume_of};
-use crate::hidden::trash_of;
+use super::trash::Disposal;
+use crate::api::{MAX_NUMBER, partition_of, volume_of};
+use crate::hidden::{family_of, is_hidden};
 use crate::layout::{Ledger, Row, SplitDirectory};
 use crate::path::Path;
-use crate::store::{DirectoryId, EntryId, Usage};
+use crate::store::{EntryId, Usage};
 
 /// An ID is otherwise a position in the log. New ones are drawn from the upper half of all numbers,
 /// which a log does not reach.
@@ -51,13 +54,35 @@ impl Namespace {
     }
 
     pub(super) fn recover_from_uneven_backup(&mut self, disputed: &BTreeSet<String>) {
-        self.disposal.edit().next_step = None;
-        for volume in self.disposal.collecting.clone().keys() {
+        // Every field is named, so that a new one does not compile until its repair has been considered.
+        let Namespace {
+            // The claims, the duplicates and the new IDs repair these.
+            store: _,
+            layout: _,
+            // The restore has aborted every transaction.
+            pending: _,
+            // No other partition depends on these.
+            partition: _,
+            spread_history: _,
+            departures: _,
+            has_repaired_trash_flags: _,
+            last_write: _,
+            // These are repaired here.
+            disputed: _,
+            counts,
+            disposal,
+        } = self;
+        *counts = Default::default();
+        // The claims repair the flags.
+        let Disposal { with_trash: _, next_step: _, collecting } = Disposal::clone(disposal);
+        disposal.edit().next_step = None;
+        for volume in collecting.keys() {
+            self.disown_dead_directories(volume);
             self.close_queue(volume, &mut Actions::default());
         }
-        let is_here = |volume: &&String| self.store.get(DirectoryId::ROOT, volume).is_some();
-        self.disputed.edit().extend(disputed.iter().filter(is_here).cloned());
-        self.counts = Default::default();
+        let families = BTreeSet::from_iter(disputed.iter().map(|name| family_of(name)));
+        let here = self.volumes_and_trashes().into_iter().map(|name| family_of(&name));
+        self.disputed.edit().extend(here.filter(|family| families.contains(family)));
         let all = self.layout.below(EntryId::ROOT).map(|split| (split.row.id, split.row.ledger));
         for (id, ledger) in Vec::from_iter(all) {
             self.store.set_limits(self.directory_of(id), Usage::ZERO);
@@ -95,7 +120,24 @@ impl Namespace {
     pub(super) fn is_disputed(&self, path: Path<'_>) -> bool {
         let volume = volume_of(path.as_str());
         let has = |name: &str| self.disputed.checked().contains(name);
-        !self.disputed.is_empty() && (has(volume) || has(&trash_of(volume)[1..]))
+        !self.disputed.is_empty() && (has(volume) || has(&family_of(volume)))
+    }
+
+    /// For a volume of which nothing is left here.
+    pub(super) fn end_dispute(&mut self, top: &str) {
+        if !self.disputed.is_empty() {
+            self.disputed.edit().retain(|name| family_of(name) != family_of(top));
+        }
+    }
+
+    /// Has a dispute about a trash go by the name of its volume.
+    pub(super) fn name_disputed_volumes(&self, names: &mut BTreeSet<String>) {
+        let is_own = |name: &String| {
+            partition_of(name) == self.partition
+                && self.is_disputed(Path::of_stored(&format!("/{name}")))
+        };
+        names.extend(self.volumes_and_trashes().into_iter().filter(is_own));
+        names.retain(|name| !is_hidden(name.as_bytes()));
     }
 }
 

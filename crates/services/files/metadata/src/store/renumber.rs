@@ -1,4 +1,4 @@
-//! Finds directories by their IDs, and gives them new ones. Only a restore does this.
+//! Finds entries by their IDs, and gives them new ones. Only a restore does this.
 
 use std::convert::Infallible;
 use std::ops::ControlFlow::Continue;
@@ -12,6 +12,27 @@ impl Store {
     pub fn all_directories(&self) -> impl Iterator<Item = DirectoryId> {
         let places = (0..self.directories.len() as u32).map(DirectoryId);
         places.filter(|&place| !self.directory(place).name().is_empty())
+    }
+
+    /// Visits the entry with this top-level name and all below it, each with its parent and its name.
+    pub fn for_each_entry_in(&self, top: &str, mut visit: impl FnMut(DirectoryId, &[u8], Record)) {
+        let Some(entry) = self.get(DirectoryId::ROOT, top) else { return };
+        visit(DirectoryId::ROOT, top.as_bytes(), entry.unpack());
+        let mut waiting = Vec::from_iter(entry.contents());
+        while let Some(parent) = waiting.pop() {
+            let Continue(()) =
+                self.directory(parent).entries.scan_from::<Infallible>(b"", |name, value| {
+                    waiting.extend(Packed(value).contents());
+                    visit(parent, name, Packed(value).unpack());
+                    Continue(())
+                });
+        }
+    }
+
+    pub fn path_of_entry(&self, parent: DirectoryId, name: &[u8]) -> String {
+        let above = self.upwards(parent, DirectoryId::ROOT).map(|it| it.name());
+        let names = Vec::from_iter([name].into_iter().chain(above));
+        names.iter().rev().flat_map(|name| ["/".into(), String::from_utf8_lossy(name)]).collect()
     }
 
     /// A hash of a directory's path, which is the same in every partition.

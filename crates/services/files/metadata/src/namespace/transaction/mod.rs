@@ -178,6 +178,15 @@ impl<'a> Request<'a> {
         !matches!(self, Request::Forget(..) | Request::QuotaGet(_) | Request::Reap)
     }
 
+    /// Whether it is a recursive delete of a volume. Each participant then drops all that it has, which is
+    /// safe even if they disagree about the layout.
+    fn ends_dispute(&self, at: Moment) -> bool {
+        let Request::Compound(Compound { steps, .. }) = self else { return false };
+        !format_4::governs(at)
+            && matches!(steps[0].op.general(), Op::RemoveAll { .. })
+            && steps[0].path.depth() == 1
+    }
+
     /// The path that is written. For a rename that is its target.
     fn target(&self) -> Path<'_> {
         match self {
@@ -248,7 +257,7 @@ impl Namespace {
     ) -> Voting {
         match Request::parse(at, transaction.command) {
             Err(_) => Voting::Cast(Vec::new()),
-            Ok(request) if self.names_disputed_volume(&request) => {
+            Ok(request) if self.names_disputed_volume(&request) && !request.ends_dispute(at) => {
                 let mut vote = Statement::default();
                 vote.say(Fact::Disputed);
                 vote.cast()

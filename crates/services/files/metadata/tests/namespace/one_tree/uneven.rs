@@ -1,12 +1,15 @@
 //! Restores of uneven backups, in which some partitions are as of an earlier position than others.
 
-use gridlog_machine::StateMachine;
-use gridlog_machine::codec;
+use std::collections::BTreeSet;
+
 use gridlog_machine::parts::Routing;
 use gridlog_machine::uneven::Comparison;
+use gridlog_machine::{Position, StateMachine, codec};
 use gridlog_metadata::check_invariants;
 use rand::prelude::*;
 
+use super::collection::ON;
+use super::misuse::{Step, disposal_step, grow_split_tree};
 use super::*;
 use crate::random::Chooser;
 
@@ -21,17 +24,18 @@ fn restore(
     later(service);
     service.partitions.insert(behind, old);
     service.log = Default::default();
-    reconcile(service)
+    reconcile(service, |id| Position((id != behind).into()))
 }
 
 /// Does what a restore does to the partitions of an uneven backup.
-fn reconcile(service: &mut Service) -> Vec<String> {
+fn reconcile(service: &mut Service, as_of: impl Fn(PartitionId) -> Position) -> Vec<String> {
     let mut comparison = Comparison::default();
-    service.partitions.values().for_each(|it| comparison.add(it));
-    let repairs = comparison.finish();
-    service.partitions.values_mut().for_each(|it| repairs.apply(it));
+    service.partitions.iter().for_each(|(&id, it)| comparison.add(id, as_of(id), it));
+    service.at.position.0 += 1 << 32;
+    let mut repairs = comparison.finish(Position(service.at.position.0 - 1));
+    service.partitions.iter_mut().for_each(|(&id, it)| repairs.apply(id, it));
     service.partitions = crate::checkpoints::round_trip(service).partitions;
-    repairs.disputed.into_iter().collect()
+    repairs.into_report().names.into_iter().collect()
 }
 
 /// Partitions may disagree after such a restore. But one that failed its audit would do so on every
@@ -144,7 +148,7 @@ fn every_directory_of_an_uneven_backup_can_be_listed() {
             service.partitions.insert(id, old);
         }
         service.log = Default::default();
-        reconcile(&mut service);
+        reconcile(&mut service, |_| Position(0));
         list_all_below(&mut service, "/v");
     }
 }
@@ -205,11 +209,11 @@ fn half_of_the_creation_or_deletion_of_a_volume_is_mended_by_repeating_it() {
 }
 
 /// Each partition is as of one of several positions in a random history, which then goes on.
-fn restore_at_random(chooser: &mut Chooser, service: &mut Service) {
+fn restore_at_random(chooser: &mut Chooser, service: &mut Service, step: Step) -> Vec<String> {
     let (mut undecided, mut past) = (Vec::new(), Vec::new());
     for steps in [1500, 100, 10, 100] {
         for _ in 0..chooser.rng.random_range(0..steps) {
-            super::misuse::step(chooser, service, &mut undecided);
+            step(chooser, service, &mut undecided);
         }
         let mut copy = service.clone();
         undecided.iter().for_each(|&transaction| copy.abort(transaction));
@@ -222,13 +226,158 @@ fn restore_at_random(chooser: &mut Chooser, service: &mut Service) {
         *partition = copy.partition(id).clone();
         service.log.messages.extend(copy.log.messages.iter().filter(|it| it.to[0] == id).cloned());
     }
-    reconcile(service);
+    reconcile(service, |_| Position(0))
 }
 
 #[test]
 fn no_uneven_backup_makes_a_partition_panic_later() {
     for seed in 0..seeds(100) {
         let (mut chooser, mut service) = (Chooser::new(seed), Service::new());
-        (0..4).for_each(|_| restore_at_random(&mut chooser, &mut service));
+        (0..4).for_each(|_| _ = restore_at_random(&mut chooser, &mut service, super::misuse::step));
     }
+}
+
+/// Mostly whole operations that succeed, on a spread tree whose trashes expire.
+fn busy_step(chooser: &mut Chooser, service: &mut Service, undecided: &mut Vec<Position>) {
+    disposal_step(chooser, service, undecided);
+    if chooser.rng.random_bool(0.9) {
+        return;
+    }
+    undecided.drain(..).for_each(|transaction| drop(service.finish(transaction)));
+    let (path, to) = (&chooser.path(), &chooser.path());
+    match chooser.rng.random_range(0..10) {
+        0 => grow_split_tree(chooser, service),
+        1 => {
+            service.at.log_ms += 400;
+            service.reap();
+        }
+        2 => _ = service.run(Op::TrashSet { path: "/v", keep_s: 1 }).and(service.run(ON)),
+        3 => _ = service.run(delete_all(path)),
+        _ => {
+            let lease = Op::LeaseAcquire { path: &format!("{path}/a"), ttl_ms: 500 };
+            for op in [create(lease.path(), 1), lease, rename(path, to), exchange(to, path)] {
+                _ = service.run(op);
+            }
+        }
+    }
+}
+
+fn entries_below(service: &mut Service, path: &str, found: &mut Vec<Attributes>) {
+    for Entry { name, attributes } in service.page(path, "", None).0 {
+        found.push(attributes);
+        if attributes.kind == Kind::Directory {
+            entries_below(service, &format!("{}/{name}", path.trim_end_matches('/')), found);
+        }
+    }
+}
+
+/// Does what the planner does for every partition, since a reaper's message may have been lost.
+fn reap_everywhere(service: &mut Service) {
+    for id in Vec::from_iter(service.partitions.keys().copied()) {
+        service.send(Route::many([id]), false, &codec::encode(&Op::Reap));
+    }
+    service.assert_idle();
+}
+
+#[test]
+fn once_the_disputed_volumes_are_deleted_all_invariants_hold_and_no_live_file_is_reported_dead() {
+    for seed in 0..seeds(150) {
+        let (mut chooser, mut service) = (Chooser::new(seed), Service::new());
+        for volume in restore_at_random(&mut chooser, &mut service, busy_step) {
+            let deleted = service.run(purge(&format!("/{volume}")).ending_leases(EndedLeases::All));
+            assert!(matches!(deleted, Ok(_) | Err(Error::NotFound)), "{seed}: {deleted:?}");
+        }
+        check_invariants(service.partitions.values()).unwrap_or_else(|why| panic!("{seed}: {why}"));
+
+        let mut live = Vec::new();
+        entries_below(&mut service, "/", &mut live);
+        let ids = BTreeSet::from_iter(live.iter().map(|it| it.id));
+        let versions = BTreeSet::from_iter(live.iter().map(|it| it.version));
+        let tokens = Vec::from_iter(live.iter().filter_map(|it| Some(it.lease?.token)));
+        assert_eq!([ids.len(), versions.len()], [live.len(); 2], "{seed}");
+        assert_eq!(BTreeSet::from_iter(&tokens).len(), tokens.len(), "{seed}");
+
+        if service.run(ON).is_ok() {
+            service.keep(0);
+            reap_everywhere(&mut service);
+            assert!(service.collect().iter().all(|dead| !ids.contains(dead)), "{seed}");
+        }
+        _ = service.run(mkdir("/v"));
+        service.split("/v");
+        for to in [A, B, partition_of("/w")] {
+            service.transfer("/v", "zz", None, to);
+        }
+        service.audit("/");
+        check_invariants(service.partitions.values()).unwrap_or_else(|why| panic!("{seed}: {why}"));
+    }
+}
+
+#[test]
+fn a_dispute_about_a_trash_is_named_by_its_volume_which_can_be_deleted() {
+    let mut service = spread(&["/v/d/", "/v/d/z"]);
+    service.split("/v/d");
+    service.keep(1);
+    service.run(delete_all("/v/d")).unwrap();
+    service.at.log_ms += 1000;
+    assert_eq!(restore(&mut service, A, Service::reap), ["v"]);
+    service.run(purge("/v")).unwrap();
+    assert_eq!((service.bytes(), service.digest()), (0, 0));
+}
+
+#[test]
+fn a_holder_that_missed_the_trash_being_turned_on_still_uses_it() {
+    let mut service = spread(&["/v/a"]);
+    assert!(restore(&mut service, A, |it| it.keep(60)).is_empty());
+    service.run(delete("/v/a")).unwrap();
+    assert_eq!(service.trash(), ["/v/a"]);
+}
+
+#[test]
+fn a_file_whose_move_to_the_trash_is_half_done_is_not_reported_dead() {
+    let mut service = spread(&["/v/a", "/v/d/", "/v/d/f", "/v/z"]);
+    let dead = service.stat("/v/z").unwrap().id;
+    service.keep(60);
+    let delete_each = |it: &mut Service| {
+        ["/v/a", "/v/d", "/v/z"].into_iter().for_each(|path| _ = it.run(delete_all(path)).unwrap());
+    };
+    assert!(restore(&mut service, A, delete_each).is_empty());
+    assert_eq!(service.trash(), ["/v/d", "/v/z"]);
+    service.run(ON).unwrap();
+    service.keep(0);
+    assert_eq!((service.collect(), service.audit("/v")), (vec![dead], (3, 20)));
+}
+
+#[test]
+fn of_a_file_in_two_places_only_the_newer_copy_keeps_its_id_its_version_and_its_lease() {
+    for (from, to, behind) in [("/v/a", "/v/z", A), ("/v/z", "/v/a", B)] {
+        let mut service = spread(&[from]);
+        let token = service.acquire(from, 1000).ok();
+        let file = service.stat(from).unwrap();
+        let moved = Op::Rename { from, to, replace: false, token, to_token: None };
+        restore(&mut service, behind, |it| _ = it.run(moved).unwrap());
+        let copy = service.stat(from).unwrap();
+        assert_eq!((service.stat(to), copy.lease, copy.size), (Ok(file), None, file.size));
+        assert!(copy.id != file.id && copy.version != file.version);
+        let changed = service.run(resize(from, 1, None));
+        assert!(matches!(changed, Ok(Answer::Changed { version }) if version > copy.version));
+    }
+}
+
+/// Release 0.2 restored such files as they were.
+#[test]
+fn two_files_with_one_id_both_come_back_from_a_trash() {
+    let mut service = spread(&["/v/a"]);
+    service.log.is_checked = false;
+    service.keep(60);
+    let old = service.partition(A).clone();
+    service.run(rename("/v/a", "/v/z")).and(service.run(resize("/v/z", 7, None))).unwrap();
+    service.partitions.insert(A, old);
+    service.run(delete("/v/z")).and(service.run(delete("/v/a"))).unwrap();
+    let list = Op::TrashList { path: "/v", after: None, limit: None };
+    let Ok(Answer::Trash(page)) = service.run(list) else { panic!() };
+    for TrashEntry { id, path, .. } in page.entries {
+        service.run(Op::Undelete { to: &path, id }).unwrap();
+    }
+    assert_eq!(["/v/a", "/v/z"].map(|path| service.stat(path).unwrap().size), [10, 7]);
+    assert_pass_audits(&service);
 }

@@ -8,11 +8,11 @@ use super::{Compound, Step};
 use crate::api::{Error, Fields, Kind, ROOT_PARTITION, partition_of};
 use crate::change::Aftermath;
 use crate::hidden::ASIDE;
-use crate::namespace::Namespace;
 use crate::namespace::entry::new_record;
 use crate::namespace::reaper::FREED_AT_ONCE;
 use crate::namespace::transaction::Effect;
 use crate::namespace::transaction::rename::{RenameEffect, is_paced};
+use crate::namespace::{Namespace, format_4};
 use crate::path::Path;
 use crate::store::{DirectoryId, Usage};
 
@@ -107,6 +107,9 @@ impl Namespace {
                 self.bury(at, step.path, actions);
                 if step.needs_whole_trash() {
                     self.bury(at, Path::of_stored(trash), actions);
+                    if !format_4::governs(at) {
+                        self.end_dispute(step.path.name());
+                    }
                 }
             }
             StepEffect::MakeAll { owner, existing_depth, fields, .. } => {
