@@ -15,9 +15,16 @@ func (c *Client) StartCollecting(ctx context.Context, volume string, overwrites 
 	return err
 }
 
-// StopCollecting ends that, and forgets all the volume's dead files.
+// StopCollecting ends that. It gives ErrNotEmpty while deleted files have yet to be collected.
 func (c *Client) StopCollecting(ctx context.Context, volume string) error {
 	q := &pb.CollectSetRequest{Path: volume}
+	_, err := write(ctx, c, pb.NamespaceClient.CollectSet, q, &q.Identity)
+	return err
+}
+
+// AbandonCollecting ends it even then, and forgets those files. Their contents stay in the store.
+func (c *Client) AbandonCollecting(ctx context.Context, volume string) error {
+	q := &pb.CollectSetRequest{Path: volume, Force: true}
 	_, err := write(ctx, c, pb.NamespaceClient.CollectSet, q, &q.Identity)
 	return err
 }

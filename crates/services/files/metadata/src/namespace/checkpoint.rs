@@ -88,14 +88,10 @@ fn encode_preamble(namespace: &Namespace) -> Option<Vec<u8>> {
         return None;
     }
     let rows = layout.below(EntryId::ROOT).map(|directory| directory.row.clone()).collect();
-    let mut bytes = codec::encode(&Preamble {
-        rows,
-        pending,
-        counts,
-        spread_history,
-        disputed,
-        has_repaired_trash_flags: is_repaired,
-    });
+    let has_repaired_trash_flags = is_repaired;
+    let preamble =
+        Preamble { rows, pending, counts, spread_history, disputed, has_repaired_trash_flags };
+    let mut bytes = codec::encode(&preamble);
     additions.inspect(|it| codec::append(it, &mut bytes));
     pauses.inspect(|it| codec::append(it, &mut bytes));
     if is_repaired {

@@ -126,7 +126,8 @@ impl Service {
         undecided.votes.push(Vote { voter, position, bytes: bytes.into() });
         let undecided = undecided.clone();
         (self.at.position.0, self.log.votes) = (position.0 + 1, self.log.votes + 1);
-        if undecided.cast.is_empty() {
+        // A participant may put off its first vote, as for a pause.
+        if undecided.cast.is_empty() && undecided.votes.len() >= undecided.participants.len() {
             let at = self.moment(voter, transaction, position);
             match Namespace::tally(at, &undecided.view(transaction)) {
                 Tally::Ask(voter) => self.ask(voter, transaction, position),
