@@ -1,11 +1,10 @@
 //! The state machines that a program can run.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::anyhow;
 use futures_util::future::LocalBoxFuture;
-use gridlog_backup::{Grounds, Manifest, Place};
+use gridlog_backup::{Disputed, Grounds, Manifest, Place};
 use gridlog_cluster::{Config, stock};
 use gridlog_node::{NodeError, Options, Planner};
 use gridlog_protocol::LogFormat;
@@ -22,7 +21,7 @@ pub struct Machine {
     planner: Option<Planner>,
     run_node: fn(&Config, &Options) -> Result<(), NodeError>,
     pub(crate) restore: Restore,
-    pub(crate) check: Check<BTreeSet<String>>,
+    pub(crate) check: Check<Disputed>,
     pub(crate) check_volumes: Check<()>,
 }
 
@@ -37,7 +36,7 @@ type Restore = for<'a> fn(
     &'a Path,
     Grounds<'a>,
     &'a ProgressBar,
-) -> Replaying<'a, BTreeSet<String>>;
+) -> Replaying<'a, Disputed>;
 
 /// [`gridlog_backup::check`] or [`gridlog_backup::check_volumes`], for one machine.
 type Check<T> = for<'a> fn(&'a Place, &'a Manifest, &'a Path, &'a ProgressBar) -> Replaying<'a, T>;
