@@ -11,7 +11,7 @@ import (
 
 // A Txn collects up to 64 writes and checks in one volume, for [Client.Commit]. Each is judged against
 // the state before them all, and none may name a path at or below one that another changes.
-// Its methods take the arguments of the client's.
+// Its methods take the arguments of the client's, and copy them.
 type Txn struct {
 	ops []*pb.TxnOp
 	// err is that of the first step that could not be built.
@@ -80,7 +80,7 @@ func (t *Txn) add(op *pb.TxnOp, err error) *Txn {
 	if t.err == nil && err != nil {
 		t.err = &StepError{Index: len(t.ops), Err: err}
 	}
-	t.ops = append(t.ops, op)
+	t.ops = append(t.ops, proto.CloneOf(op))
 	return t
 }
 
@@ -90,16 +90,18 @@ func (c *Client) Commit(ctx context.Context, t *Txn) ([]*pb.TxnResult, error) {
 	if t.err != nil {
 		return nil, t.err
 	}
-	var told []func(error)
 	// The copy gets the tokens of the leases that are held now.
-	q := proto.CloneOf(&pb.TxnRequest{Ops: t.ops})
+	q, it := proto.CloneOf(&pb.TxnRequest{Ops: t.ops}), new(change)
 	for _, op := range q.Ops {
-		told = append(told, c.leased.deleting(op.GetDelete()), c.leased.renaming(op.GetRename()))
+		it.withDelete(op.GetDelete()).withRename(op.GetRename())
 	}
-	answer, err := write(ctx, c, pb.NamespaceClient.Txn, q, &q.Identity)
-	if failure := answer.GetFailure(); failure != nil {
-		err = &StepError{Index: int(failure.Index), Err: Code(failure.Error).because(failure.Message)}
-	}
-	together(told)(err)
+	var answer *pb.TxnResponse
+	err := c.changing(ctx, it, func() (err error) {
+		answer, err = write(ctx, c, pb.NamespaceClient.Txn, q, &q.Identity)
+		if failure := answer.GetFailure(); failure != nil {
+			return &StepError{Index: int(failure.Index), Err: Code(failure.Error).because(failure.Message)}
+		}
+		return err
+	})
 	return answer.GetResults(), err
 }

@@ -1,8 +1,11 @@
 """A lease knows what its own client has done to its file."""
 
+import threading
+
 import pytest
 from conftest import LONG, eventually
 
+import gridlog
 from gridlog import errors
 from gridlog._sessions import Sessions
 
@@ -91,3 +94,45 @@ def test_a_lease_is_not_followed_into_another_tenants_volume(cluster, files):
     cluster.run("mv", "/acme/d", "/private/d")
     with pytest.raises(errors.LeaseLost):
         files.set_attr("/acme/d/f", size=1, id=file, token=token)
+
+
+def test_leaving_a_block_never_says_that_nothing_was_done(cluster, files, monkeypatch):
+    def fail():
+        raise errors.Unavailable("no gateway answers")
+
+    files.create("/acme/f")
+    with monkeypatch.context() as patch:
+        after_each(patch, "SetAttr", lose_the_answer)
+        after_each(patch, "LeaseRelease", fail)
+        with pytest.raises(errors.Unknown), files.lease("/acme/f", TERM) as lease:
+            files.set_attr("/acme/f", size=1, token=lease.token)
+        with files.lease("/acme/f", TERM):
+            pass
+    with pytest.raises(errors.LeaseLapsed) as raised, files.lease("/acme/f", TERM) as lease:
+        cluster.run("lease", "release", "/acme/f", "--token", str(lease.token))
+    assert not isinstance(raised.value, errors.NoEffect)
+
+
+def test_a_lease_is_lost_while_its_renewal_is_held_up(files, monkeypatch):
+    ended = threading.Event()
+    after_each(monkeypatch, "LeaseRenew", ended.wait)
+    files.create("/acme/f")
+    assert files.lease("/acme/f", 1).lost.wait(LONG)
+    ended.set()
+
+
+def test_a_recursive_delete_ends_another_clients_lease_only_on_request(cluster, files):
+    tls = gridlog.Tls(cluster.folder / "certs/ca.pem", cluster.folder / "certs/shop.pem")
+    with gridlog.Client(cluster.addresses, tls=tls, timeout=LONG) as other:
+        for delete in (
+            lambda: files.delete("/acme/d", recursive=True),
+            lambda: files.commit(gridlog.Txn().delete("/acme/d", recursive=True)),
+            lambda: other.delete("/acme/d", recursive=True, break_leases=True),
+        ):
+            files.mkdir("/acme/d")
+            files.create("/acme/d/lock")
+            lease = files.lease("/acme/d/lock", TERM)
+            pytest.raises(errors.LeaseHeld, other.delete, "/acme/d", recursive=True)
+            assert lease.held
+            delete()
+            pytest.raises(errors.NotFound, files.stat, "/acme/d")
