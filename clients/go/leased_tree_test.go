@@ -21,7 +21,7 @@ func TestARecursiveDeleteEndsAnotherClientsLeaseOnlyOnRequest(t *testing.T) {
 	} {
 		must(files.Mkdir(ctx, "/acme/d", gridlog.Attrs{}))(t)
 		must(files.Create(ctx, "/acme/d/lock", gridlog.Attrs{}))(t)
-		must(files.Lease(ctx, "/acme/d/lock", time.Hour))(t)
+		must(files.Acquire(ctx, "/acme/d/lock", time.Hour))(t)
 		if err := other.DeleteAll(ctx, "/acme/d", gridlog.If{}); !errors.Is(err, gridlog.ErrLeaseHeld) {
 			t.Fatalf("another client's delete got %v", err)
 		}

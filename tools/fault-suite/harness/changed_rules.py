@@ -73,12 +73,22 @@ def exchange_and_move_large_records(ask: Ask, volume: str, other: str) -> None:
     ask("stat", path=f"{volume}/c")
 
 
+def move_large_records_through_a_trash(ask: Ask, volume: str, other: str) -> None:
+    ask("trash_set", path=volume, keep_s=86400)
+    files = [ask("create", path=f"{volume}/{name}", data=DATA) for name in "abyz"]
+    ask("rename", **{"from": f"{volume}/b", "to": f"{volume}/y"}, replace=True)
+    for name, file in ("a", files[0]), ("z", files[3]):
+        ask("delete", path=f"{volume}/{name}")
+        ask("undelete", id=file["id"], to=f"{volume}/{name}")
+
+
 RULES = [
     empty_a_volume_into_its_trash,
     collect_beside_a_trash,
     stop_collecting_with_dead_files,
     delete_a_tree_with_a_lease,
     exchange_and_move_large_records,
+    move_large_records_through_a_trash,
 ]
 
 

@@ -404,10 +404,13 @@ impl GlobalState {
         &self,
         shard: ShardId,
         partition: PartitionId,
-        account: impl Fn() -> PartitionId,
+        accounts: impl Fn() -> [Option<PartitionId>; 2],
     ) -> bool {
         // Finding the account may mean decoding a command.
-        let stops = |it: &Restriction| !matches!(it, Restriction::None) && it.stops(account());
+        let stops = |it: &Restriction| {
+            !matches!(it, Restriction::None)
+                && accounts().into_iter().flatten().any(|account| it.stops(account))
+        };
         let allows = |shard| self.memory(shard).is_none_or(|it| !stops(it.in_force()));
         let target = self.placement.target.as_ref().filter(|_| !self.era.is_release_0_1());
         allows(shard) && target.is_none_or(|target| allows(target.shard_of(partition)))
@@ -474,7 +477,8 @@ impl GlobalState {
     ) -> bool {
         let account = || (S::PARTS.costs.account_of)(partition, command.bytes);
         let holder = self.placement.shard_of(partition);
-        if !is_bulk(command) || !self.has_free_memory(holder, partition, account) {
+        if !is_bulk(command) || !self.has_free_memory(holder, partition, || [Some(account()), None])
+        {
             return false;
         }
         let limit_bytes = self.memory.values().filter_map(ShardMemory::smallest_limit_bytes).min();
@@ -523,13 +527,14 @@ impl GlobalState {
         &self,
         shard: ShardId,
         partition: PartitionId,
-        account: impl Fn() -> PartitionId,
+        (account, second_account): (impl Fn() -> PartitionId, impl Fn() -> Option<PartitionId>),
         position: Position,
         width: u32,
     ) -> Moment {
         let (log_ms, wall_ms) = (self.log_ms(), self.wall_ms);
-        let growth = self.growth(self.has_free_memory(shard, partition, account));
         let format = self.format();
+        let accounts = || [Some(account()), second_account().filter(|_| format >= LogFormat::V5)];
+        let growth = self.growth(self.has_free_memory(shard, partition, accounts));
         Moment { position, width, commit: position, log_ms, wall_ms, growth, format }
     }
 

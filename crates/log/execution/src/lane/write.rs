@@ -237,7 +237,8 @@ impl<S: StateMachine> Lane<S> {
             return Err(Refusal::Invalid);
         }
         let account = || (S::PARTS.costs.account_of)(partition, command.bytes);
-        let at = self.global.moment(holder, partition, account, position, width);
+        let accounts = (account, || (S::PARTS.costs.second_account_of)(command.bytes));
+        let at = self.global.moment(holder, partition, accounts, position, width);
         let floor = self.global.sessions.judge_for::<S>(command, home, at.log_ms)?;
         let (slot, watched) = (self.global.slot(), !self.global.watches.is_empty());
         let result_limit = self.global.result_limit(floor);

@@ -115,7 +115,7 @@ impl<S: StateMachine> Lane<S> {
         for id in recipients {
             if self.takes_records_for(id) {
                 let holder = self.global.placement().shard_of(id);
-                let at = self.global.moment(holder, id, || id, position, 1);
+                let at = self.global.moment(holder, id, (|| id, || None), position, 1);
                 let (slot, watched) = (self.global.slot(), !self.global.watches.is_empty());
                 let record = record(RecordContext { slot, at, watched });
                 // A shard that only follows a partition leaves the talking to the one that holds it.

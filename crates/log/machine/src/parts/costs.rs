@@ -40,6 +40,12 @@ pub trait Costs: StateMachine {
         here
     }
 
+    /// Another account that the command can make larger. From format 5 on, the command may not grow
+    /// while either account is stopped. It is called only while some account is.
+    fn second_account_of(_command: &[u8]) -> Option<PartitionId> {
+        None
+    }
+
     /// How much of [`size_bytes`](StateMachine::size_bytes) belongs to each account but this partition's own.
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         Vec::new()
@@ -54,6 +60,7 @@ pub struct CostCalls<S> {
     pub extra_footprint: fn(&[u8]) -> usize,
     pub payload_of: fn(&[u8]) -> Payload,
     pub account_of: fn(PartitionId, &[u8]) -> PartitionId,
+    pub second_account_of: fn(&[u8]) -> Option<PartitionId>,
     pub bytes_of_other_accounts: fn(&S) -> Vec<(PartitionId, u64)>,
 }
 
@@ -64,6 +71,7 @@ impl<S: StateMachine> CostCalls<S> {
         extra_footprint: |_| 0,
         payload_of: |_| Payload::default(),
         account_of: |here, _| here,
+        second_account_of: |_| None,
         bytes_of_other_accounts: |_| Vec::new(),
     };
 }
@@ -77,6 +85,7 @@ impl<S: Costs> Parts<S> {
             extra_footprint: S::extra_footprint,
             payload_of: S::payload_of,
             account_of: S::account_of,
+            second_account_of: S::second_account_of,
             bytes_of_other_accounts: S::bytes_of_other_accounts,
         };
         self

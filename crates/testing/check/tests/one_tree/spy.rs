@@ -281,6 +281,10 @@ impl Costs for Spy {
         Namespace::extra_work(vote)
     }
 
+    fn second_account_of(command: &[u8]) -> Option<PartitionId> {
+        Namespace::second_account_of(split(command).1)
+    }
+
     fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
         Namespace::account_of(here, split(command).1)
     }

@@ -300,6 +300,10 @@ impl Costs for Spy {
         Namespace::lookups(query)
     }
 
+    fn second_account_of(command: &[u8]) -> Option<PartitionId> {
+        Namespace::second_account_of(command)
+    }
+
     fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
         Namespace::account_of(here, command)
     }

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use gridlog_machine::{PartitionId, StateMachine};
 
 use super::Namespace;
-use crate::api::{ROOT_PARTITION, decode_command, partition_of};
+use crate::api::{Op, ROOT_PARTITION, decode_command, partition_of};
 use crate::store::{DirectoryId, EntryId, Packed};
 
 /// A split directory takes about as much memory as this many entries.
@@ -24,6 +24,12 @@ pub fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
         }
         _ => here,
     }
+}
+
+/// An exchange brings an entry into the volume of its source too.
+pub fn second_account_of(command: &[u8]) -> Option<PartitionId> {
+    let (Op::Exchange { from, .. }, _) = decode_command(command).ok()? else { return None };
+    Some(partition_of(from))
 }
 
 impl Namespace {

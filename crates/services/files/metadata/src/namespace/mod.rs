@@ -308,6 +308,10 @@ impl Costs for Namespace {
         memory::account_of(here, command)
     }
 
+    fn second_account_of(command: &[u8]) -> Option<PartitionId> {
+        memory::second_account_of(command)
+    }
+
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         self.bytes_of_guest_volumes()
     }

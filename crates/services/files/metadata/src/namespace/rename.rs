@@ -9,7 +9,7 @@ use gridlog_machine::{Growth, LogFormat, Moment};
 use super::command::Refusal;
 use super::entry::{check_is_expected, check_token};
 use super::ownership::Found;
-use super::{Namespace, format_3};
+use super::{Namespace, format_3, format_4};
 use crate::api::{Answer, Error, Guard, Kind, Op, Redirect, partition_of};
 use crate::path::Path;
 use crate::search::{count_slashes, shared_prefix_len};
@@ -190,12 +190,10 @@ impl Namespace {
         let Some(moved) = checked else { return Ok(rename.answer(version)) };
         let common = self.common_ancestor(rename, &from, &to);
         self.check_room(at, to.parent, common, moved.growth)?;
-        rename.check_space(
-            at.growth,
-            &moved.source,
-            moved.replaced.as_ref(),
-            rename.crosses_volumes(),
-        )?;
+        let is_arriving = rename.crosses_volumes();
+        let freed =
+            moved.replaced.as_ref().filter(|_| !(is_arriving && self.keeps_replaced(at, rename)));
+        rename.check_space(at.growth, &moved.source, freed, is_arriving)?;
         if self.may_send_lease(at, rename) {
             if partition_of(rename.from.as_str()) != self.partition {
                 return Err(Redirect::NeedsHome.into());
@@ -207,6 +205,14 @@ impl Namespace {
         let Some(renewed) = moved.renewed(at) else { return Ok(rename.answer(version)) };
         self.set_entry(rename.to, Some(&renewed));
         Ok(rename.answer(renewed.version))
+    }
+
+    /// Whether memory has run out, and a file that the rename replaces here stays as a dead file. It then
+    /// makes no room for one that arrives from elsewhere.
+    pub(super) fn keeps_replaced(&self, at: Moment, rename: &Rename<'_>) -> bool {
+        at.growth != Growth::Allowed
+            && !format_4::governs(at)
+            && self.collection_of(rename.to.as_str()).is_some()
     }
 
     pub(super) fn common_ancestor(

@@ -76,7 +76,7 @@ impl Namespace {
         let from = self.state_path_in_outline(End::Source, rename.from, transaction, vote);
         let to = self.state_path_in_outline(End::Target, rename.to, transaction, vote);
         self.state_table_for_rename(at, rename, transaction, vote);
-        self.state_leases(at, rename, vote);
+        self.state_side_effects(at, rename, vote);
         match (&from, &to) {
             (Some(from), None) if is_large_file(from) => {
                 vote.say(Fact::Claim { growth_bytes: large_details_bytes(from).unwrap_or(0) });
@@ -99,9 +99,13 @@ impl Namespace {
         from.is_some() && to.is_some()
     }
 
-    pub(super) fn state_leases(&self, at: Moment, rename: &Rename<'_>, vote: &mut Statement) {
+    /// States what the rename would do here beside moving its entry.
+    pub(super) fn state_side_effects(&self, at: Moment, rename: &Rename<'_>, vote: &mut Statement) {
         if self.may_send_lease(at, rename) {
             vote.say(Fact::SendsLease);
+        }
+        if self.keeps_replaced(at, rename) {
+            vote.say(Fact::KeepsReplaced);
         }
     }
 
@@ -165,7 +169,8 @@ pub fn judge<'a>(
     let travels = matches!(cargo, Cargo::File | Cargo::Exported(_));
     let is_arriving = travels || rename.crosses_volumes();
     let exchanged = evidence.exchanged.as_ref().filter(|_| !format_4::governs(at));
-    let displaced = moved.replaced.as_ref().or(exchanged);
+    let freed = moved.replaced.as_ref().filter(|_| !(is_arriving && evidence.keeps_replaced));
+    let displaced = freed.or(exchanged);
     rename.check_space(evidence.growth(target.owner), &moved.source, displaced, is_arriving)?;
     evidence.check_payload()?;
     let (source_owner, target_owner) = (source.owner, target.owner);

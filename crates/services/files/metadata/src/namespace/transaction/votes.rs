@@ -117,6 +117,8 @@ pub enum Fact<'a> {
     DefersLegs,
     /// That later vote.
     Legs(#[serde(borrow)] Legs<'a>),
+    /// From a stopped partition: it would queue a file that the rename replaces.
+    KeepsReplaced,
 }
 
 impl Fact<'_> {
@@ -415,6 +417,7 @@ pub struct Evidence<'a> {
     pub would_trash: bool,
     pub sends_lease: bool,
     pub keeps_overwrites: bool,
+    pub keeps_replaced: bool,
     trash_expiry_ms: u64,
     pub leased_until_ms: Option<u64>,
     pub owes_files: bool,
@@ -533,6 +536,7 @@ impl<'a> Evidence<'a> {
                 Fact::LeasedUntil(log_ms) => {
                     self.leased_until_ms = self.leased_until_ms.max(Some(log_ms))
                 }
+                Fact::KeepsReplaced => self.keeps_replaced = true,
                 Fact::OwesFiles => self.owes_files = true,
                 Fact::DefersLegs => self.deferring.push(voter),
                 Fact::Legs(legs) => {

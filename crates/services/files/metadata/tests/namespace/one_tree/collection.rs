@@ -302,3 +302,14 @@ fn a_subtree_that_is_still_being_freed_is_never_reported_to_a_later_volume() {
     service.assert_idle();
     assert_eq!(service.collect(), NONE);
 }
+
+#[test]
+fn a_replaced_file_that_is_queued_makes_no_room_for_one_from_elsewhere() {
+    let (mut service, _) = collecting(&["/v/a", "/v/b", "/v/z", "/w/", "/w/a"]);
+    service.at.growth = gridlog_machine::Growth::Stopped;
+    let arrivals = [rename("/v/z", "/v/a"), rename("/w/a", "/v/a")];
+    arrivals.into_iter().for_each(|op| assert_eq!(service.run(op), Err(Error::NoSpace)));
+    for op in [rename("/v/b", "/v/a"), FORCED_OFF].into_iter().chain(arrivals) {
+        service.run(op).unwrap();
+    }
+}

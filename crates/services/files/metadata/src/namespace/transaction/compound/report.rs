@@ -237,7 +237,7 @@ impl Namespace {
         let to = self.state_end((End::Target, rename.to), false, voter, leg);
         voter.owns_everything &= from.is_some() && to.is_some();
         self.state_table_for_rename(voter.at, rename, voter.transaction, leg);
-        self.state_leases(voter.at, rename, leg);
+        self.state_side_effects(voter.at, rename, leg);
         let has_routes = partition_of(rename.from.as_str()) != partition_of(rename.to.as_str());
         if leg.claims_payload()
             && (!has_routes || format_4::governs(voter.at))
