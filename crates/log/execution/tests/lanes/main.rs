@@ -1,5 +1,6 @@
 //! Lanes, fed a log by hand.
 
+mod accounts;
 mod budget;
 mod equivalence;
 mod feed;

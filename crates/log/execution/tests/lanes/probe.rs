@@ -2,7 +2,7 @@
 
 use std::io;
 
-use gridlog_machine::parts::{ChangeFeed, Parts, Release01Replay, Transactions};
+use gridlog_machine::parts::{ChangeFeed, Costs, Parts, Release01Replay, Transactions};
 use gridlog_machine::{Actions, Transaction};
 use gridlog_protocol::{
     Moment, Participant, Participants, PartitionId, Position, StateMachine, codec,
@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 /// A command that begins with this has a topic for each further byte.
 pub const TOPICS: &[u8] = b"topics:";
+
+/// A command that begins with this names its second account in the next byte.
+pub const SECOND_ACCOUNT: &[u8] = b"account:";
 
 #[derive(Clone)]
 pub struct Probe {
@@ -30,7 +33,7 @@ impl StateMachine for Probe {
     const NAME: &'static str = "probe";
     const VERSION: u32 = 1;
     const PARTS: Parts<Self> =
-        Parts::NONE.with_transactions().with_feed().with_release_0_1_replay();
+        Parts::NONE.with_transactions().with_feed().with_costs().with_release_0_1_replay();
 
     fn new(_: PartitionId) -> Probe {
         Probe { runs: 0 }
@@ -67,6 +70,12 @@ impl StateMachine for Probe {
 impl Transactions for Probe {
     fn commit(&mut self, at: Moment, _: &Transaction<'_>, result: &mut Vec<u8>, _: &mut Actions) {
         self.apply(at, &[], result);
+    }
+}
+
+impl Costs for Probe {
+    fn second_account_of(command: &[u8]) -> Option<PartitionId> {
+        command.strip_prefix(SECOND_ACCOUNT)?.first().map(|&it| PartitionId(it.into()))
     }
 }
 
