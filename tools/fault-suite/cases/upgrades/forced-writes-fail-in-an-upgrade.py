@@ -28,9 +28,7 @@ def refusals(cluster, client, volume):
 def scenario():
     with Releases("--replicas 2") as cluster:
         cluster.start_all()
-        old, cluster.program = cluster.program, NEW
-        client = cluster.client(timeout=60)
-        cluster.program = old
+        client = cluster.client(timeout=60, program=NEW)
         if refused := refusals(cluster, client, "/old"):
             return True, f"the old release refused {refused}"
         cluster.roll(NEW)

@@ -17,7 +17,10 @@ fn from_format_5_on_a_command_may_not_grow_while_its_second_account_is_stopped()
         let (mut cluster, shard) = (Cluster::<Probe>::new(1, 1), ShardId(0));
         cluster.membership.format = format;
         cluster.lanes = lanes(shard, 1, &GlobalState::genesis(&cluster.membership));
-        let restriction = Restriction::Largest([PartitionId(7)].into_iter().collect());
+        let mut restriction = Restriction::Largest(Default::default());
+        if let Restriction::Largest(stopped) = &mut restriction {
+            stopped.set(PartitionId(7), true);
+        }
         let (replica, limit_bytes) = (replica_of(shard), 16 << 20);
         let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes, restriction };
         cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
