@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::anyhow;
 use futures_util::future::LocalBoxFuture;
-use gridlog_backup::{Disputed, Grounds, Manifest, Place};
+use gridlog_backup::{Grounds, Manifest, Place, Replayed};
 use gridlog_cluster::{Config, stock};
 use gridlog_node::{NodeError, Options, Planner};
 use gridlog_protocol::LogFormat;
@@ -21,7 +21,7 @@ pub struct Machine {
     planner: Option<Planner>,
     run_node: fn(&Config, &Options) -> Result<(), NodeError>,
     pub(crate) restore: Restore,
-    pub(crate) check: Check<Disputed>,
+    pub(crate) check: Check<Replayed>,
     pub(crate) check_volumes: Check<()>,
 }
 
@@ -36,7 +36,7 @@ type Restore = for<'a> fn(
     &'a Path,
     Grounds<'a>,
     &'a ProgressBar,
-) -> Replaying<'a, Disputed>;
+) -> Replaying<'a, Replayed>;
 
 /// [`gridlog_backup::check`] or [`gridlog_backup::check_volumes`], for one machine.
 type Check<T> = for<'a> fn(&'a Place, &'a Manifest, &'a Path, &'a ProgressBar) -> Replaying<'a, T>;
