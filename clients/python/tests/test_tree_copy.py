@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from conftest import LONG
 
 import gridlog
 from gridlog import errors
@@ -67,6 +68,13 @@ def listing(files, path):
 
 def contents(node):
     return {name: (it.attributes, contents(it)) for name, it in node.children.items()}
+
+
+@pytest.fixture
+def files(new_cluster):
+    """It may use any volume, and set a trash."""
+    with gridlog.Client(new_cluster().addresses, timeout=LONG) as client:
+        yield client
 
 
 @pytest.mark.parametrize("seed", range(4))

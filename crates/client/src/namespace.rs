@@ -168,8 +168,9 @@ impl Namespace {
             }
             let (op, deadline) = (op.borrow(), now() + terms.timeout);
             let result = match self.sole_partition(*op, terms.number) {
-                _ if op.steps().any(|step| step.needs_format_5()) => {
-                    Box::pin(self.run_in_any_format(*op, &terms, deadline)).await?
+                _ if self.may_need_stand_in(*op) => {
+                    self.run(self.operation(*op, terms.number, deadline).with_stand_in(), &terms)
+                        .await?
                 }
                 Some(partition) => match self.attempt(*op, &terms, partition, deadline).await {
                     Ok(result) if routing::is_outcome(&result) => result,
@@ -186,27 +187,8 @@ impl Namespace {
         }
     }
 
-    /// Format 4 has none of the refusals that such a write overrides, so there its general form is sent.
-    async fn run_in_any_format(
-        &self,
-        op: Op<'_>,
-        terms: &Terms,
-        deadline: Time,
-    ) -> Result<Vec<u8>, Failure> {
-        if self.client.format() < Some(LogFormat::V5) {
-            // A client that is new, or has been idle, learns the membership by making a request.
-            let any_read = Op::Holders { path: op.path() };
-            self.run(self.operation(any_read, None, deadline), terms).await?;
-        }
-        let steps = Txn::from_iter(
-            op.steps().map(|it| if it.needs_format_5() { it.general() } else { it }),
-        );
-        let op = match op {
-            _ if self.client.format().is_none_or(|it| it >= LogFormat::V5) => op,
-            Op::Txn { .. } => steps.op(),
-            _ => op.general(),
-        };
-        self.run(self.operation(op, terms.number, deadline), terms).await
+    fn may_need_stand_in(&self, op: Op<'_>) -> bool {
+        op.steps().any(|step| step.needs_format_5()) && self.client.format() < Some(LogFormat::V5)
     }
 
     /// Where the first attempt goes, if that is all there is to sending it.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_metadata::api::Redirect;
 
-const REDIRECTS: [Redirect; 11] = [
+const REDIRECTS: [Redirect; 12] = [
     Redirect::Misrouted,
     Redirect::NeedsHome,
     Redirect::NeedsHolders,
@@ -18,6 +18,7 @@ const REDIRECTS: [Redirect; 11] = [
     Redirect::KeepsTrash,
     Redirect::Moved,
     Redirect::Paused,
+    Redirect::NeedsTrueCommand,
 ];
 
 /// Each operation counts at most once in each number, however many steps it takes.

@@ -44,6 +44,8 @@ use crate::{Call, Failure, Identity};
 pub struct Operation {
     /// The encoded operation and its options.
     command: Vec<u8>,
+    /// The true command, while `command` is its [stand-in](api::Options::as_stand_in).
+    withheld: Option<Vec<u8>>,
     number: Option<CallerNumber>,
     limits: Limits,
     deadline: Time,
@@ -154,6 +156,7 @@ impl Operation {
     pub(super) fn encoded(command: Vec<u8>, deadline: Time) -> Operation {
         Operation {
             command,
+            withheld: None,
             number: None,
             limits: Limits::default(),
             deadline,

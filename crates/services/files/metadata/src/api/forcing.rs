@@ -5,7 +5,10 @@
 use gridlog_machine::codec;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_NUMBER, Op};
+use super::{MAX_NUMBER, Op, Options};
+
+/// Marks a stand-in. Format 4 refuses any new field, but takes this limit for the default one.
+const STAND_IN_CARRIED_BYTES: u32 = 0xffff_ff05;
 
 /// The leases below its path that a recursive delete may end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,6 +63,18 @@ impl EndedLeases<'_> {
     pub(crate) fn are_valid(self) -> bool {
         let EndedLeases::Only(encoded) = self else { return true };
         codec::decode_each(encoded).all(|token| token.is_ok_and(|it: u64| it <= MAX_NUMBER))
+    }
+}
+
+impl Options {
+    /// Marks the general form of a write that [needs format 5](Op::needs_format_5) as its *stand-in*. Format 4
+    /// runs that, with the write's effect, and a later format redirects it. So the sender need not know the format.
+    pub fn as_stand_in(self) -> Options {
+        Options { most_carried_bytes: STAND_IN_CARRIED_BYTES, ..self }
+    }
+
+    pub(crate) fn is_stand_in(&self) -> bool {
+        self.most_carried_bytes == STAND_IN_CARRIED_BYTES
     }
 }
 

@@ -209,6 +209,8 @@ pub enum Redirect {
     /// It may free room under a full quota that is being counted. Send it as a transaction, even of one
     /// partition, so that it can wait for the count.
     Paused,
+    /// It is a [stand-in](Options::as_stand_in), and the log is of format 5. Send what it stands for.
+    NeedsTrueCommand,
 }
 
 /// The entries of one range that follow a page's `after`.

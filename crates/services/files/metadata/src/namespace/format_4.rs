@@ -14,7 +14,7 @@ use gridlog_machine::{LogFormat, Moment};
 
 use super::command::Refusal;
 use super::volume::VolumeState;
-use crate::api::{Error, Op};
+use crate::api::{Error, Op, Options, Redirect};
 
 /// What a compound write gave if the routes that it moved did not fit in a first vote.
 pub const ROUTES_DO_NOT_FIT: Error = Error::CrossVolume;
@@ -28,6 +28,11 @@ pub fn governs(at: Moment) -> bool {
 #[inline]
 pub fn check_is_known(format: LogFormat, op: &Op<'_>) -> Result<(), Error> {
     if op.needs_format_5() && format < LogFormat::V5 { Err(Error::Invalid) } else { Ok(()) }
+}
+
+/// Redirects a command that has its sender's meaning only in format 4.
+pub fn check_is_meant(at: Moment, options: Options) -> Result<(), Redirect> {
+    if options.is_stand_in() && !governs(at) { Err(Redirect::NeedsTrueCommand) } else { Ok(()) }
 }
 
 /// The entries in a trash did not keep its volume from being deleted.
