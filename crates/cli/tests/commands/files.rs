@@ -209,6 +209,24 @@ fn a_store_learns_of_a_permanent_delete_until_it_forgets_it() {
 }
 
 #[test]
+fn leases_and_uncollected_files_are_given_up_only_on_request() {
+    let shell = Shell::with_cluster("--plain");
+    for line in ["mkdir -p /v/d", "mkdir /v/e", "create /v/d/f", "create /v/e/f", "collect on /v"] {
+        shell.run(line);
+    }
+    let token: u64 = shell.run("lease acquire /v/d/f --ttl 600").parse().unwrap();
+    shell.run("lease acquire /v/e/f --ttl 600");
+    shell.fail("rm -r /v/d", "[lease_held]");
+    shell
+        .pipe("")
+        .ok(json!({"op": "delete", "path": "/v/d", "recursive": true, "lease_tokens": [token]}));
+    shell.run("rm -r --break-leases /v/e");
+    shell.fail("collect off /v", "yet to be collected");
+    shell.run("collect off --force /v");
+    shell.run("rm /v");
+}
+
+#[test]
 fn a_typed_transaction_commits_only_while_its_lock_is_held() {
     let shell = Shell::with_cluster("--plain");
     let txn = |steps: &[&str]| {
