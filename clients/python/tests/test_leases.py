@@ -5,6 +5,7 @@ import threading
 import pytest
 from conftest import LONG, eventually
 
+import gridlog
 from gridlog import errors
 from gridlog._sessions import Sessions
 
@@ -118,3 +119,20 @@ def test_a_lease_is_lost_while_its_renewal_is_held_up(files, monkeypatch):
     files.create("/acme/f")
     assert files.lease("/acme/f", 1).lost.wait(LONG)
     ended.set()
+
+
+def test_a_recursive_delete_ends_another_clients_lease_only_on_request(cluster, files):
+    tls = gridlog.Tls(cluster.folder / "certs/ca.pem", cluster.folder / "certs/shop.pem")
+    with gridlog.Client(cluster.addresses, tls=tls, timeout=LONG) as other:
+        for delete in (
+            lambda: files.delete("/acme/d", recursive=True),
+            lambda: files.commit(gridlog.Txn().delete("/acme/d", recursive=True)),
+            lambda: other.delete("/acme/d", recursive=True, break_leases=True),
+        ):
+            files.mkdir("/acme/d")
+            files.create("/acme/d/lock")
+            lease = files.lease("/acme/d/lock", TERM)
+            pytest.raises(errors.LeaseHeld, other.delete, "/acme/d", recursive=True)
+            assert lease.held
+            delete()
+            pytest.raises(errors.NotFound, files.stat, "/acme/d")

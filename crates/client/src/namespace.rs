@@ -4,11 +4,13 @@ use std::borrow::Borrow;
 use std::time::Duration;
 
 use gridlog_metadata::api::{
-    self, Answer, Attributes, Collection, DeadPage, Details, Entry, Fields, FullEntry, Guard, Kind,
-    Op, Quota, Receipt, Redirect, Reply, StepAnswer, StepError, TrashPage, Txn,
+    self, Answer, Attributes, Collection, DeadPage, Details, EndedLeases, Entry, Fields, FullEntry,
+    Guard, Kind, Op, Quota, Receipt, Redirect, Reply, StepAnswer, StepError, TrashPage, Txn,
 };
 use gridlog_protocol::wire::frontend::NO_FLOOR;
-use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
+use gridlog_protocol::{
+    LogFormat, MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec,
+};
 
 use crate::routing::{self, CallerNumber, Limits, Operation, RouteCache, Step};
 use crate::{Call, Client, Failure, Identity};
@@ -166,6 +168,10 @@ impl Namespace {
             }
             let (op, deadline) = (op.borrow(), now() + terms.timeout);
             let result = match self.sole_partition(*op, terms.number) {
+                _ if self.may_need_stand_in(*op) => {
+                    self.run(self.operation(*op, terms.number, deadline).with_stand_in(), &terms)
+                        .await?
+                }
                 Some(partition) => match self.attempt(*op, &terms, partition, deadline).await {
                     Ok(result) if routing::is_outcome(&result) => result,
                     other => self.follow(other, *op, &terms, partition, deadline).await?,
@@ -179,6 +185,10 @@ impl Namespace {
                 _ => Err(Error::Unreadable),
             }
         }
+    }
+
+    fn may_need_stand_in(&self, op: Op<'_>) -> bool {
+        op.steps().any(|step| step.needs_format_5()) && self.client.format() < Some(LogFormat::V5)
     }
 
     /// Where the first attempt goes, if that is all there is to sending it.
@@ -340,6 +350,16 @@ impl Namespace {
             .map(drop)
     }
 
+    /// The same, and ends these leases below it. [`delete_all`](Self::delete_all) is refused while any lives.
+    pub async fn delete_all_ending(
+        &self,
+        path: &str,
+        leases: EndedLeases<'_>,
+    ) -> Result<(), Error> {
+        let delete = Op::RemoveAll { path, guard: Guard::default(), is_permanent: false };
+        self.execute(delete.ending_leases(leases)).await.map(drop)
+    }
+
     /// Swaps two entries, which may be directories.
     pub async fn exchange(&self, from: &str, to: &str) -> Result<(), Error> {
         let (guard, to_guard) = Default::default();
@@ -366,7 +386,8 @@ impl Namespace {
         self.execute(Op::Undelete { to, id }).await.map(drop)
     }
 
-    /// Makes a volume report its dead files. `None` stops that, and forgets them all.
+    /// Makes a volume report its dead files. `None` stops that, once all have been collected.
+    /// [`Op::CollectAbandon`] stops it at once.
     pub async fn collect_set(
         &self,
         volume: &str,

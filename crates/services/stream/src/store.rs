@@ -3,9 +3,10 @@
 use std::io;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
+use gridlog_machine::checked::Checked;
 use gridlog_machine::parts::{Costs, Labels, Parts};
 use gridlog_machine::{
-    Growth, LogFormat, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, codec,
+    Growth, LogFormat, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, alteration, codec,
 };
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ use crate::api::{
     Answer, Info, MAX_PAGE_BYTES, Op, Rejection, Request, Retention, WhenFull, volume_of,
 };
 use crate::batch;
+use crate::numbering::Numbering;
 use crate::records::{Mark, Records};
 
 /// About what a stream takes beside its name and its records.
@@ -26,11 +28,13 @@ const LOOKUPS_IN_A_READ: usize = 32;
 const STREAMS_IN_A_LISTING: usize = 32;
 /// In a checkpoint, this follows the header of a stream that has been deleted.
 const DELETED: &[u8] = &[1];
+/// Before that, this and a [`Numbering`] follow the header of a stream whose positions have jumped.
+const JUMPED: &[u8] = &[2];
 
 /// The state machine. A deleted stream keeps its end, so that a position never names two records.
 #[derive(Clone)]
 pub struct Store {
-    partition: PartitionId,
+    partition: Checked<PartitionId>,
     streams: RedBlackTreeMapSync<String, Stream>,
     /// Sums over the streams.
     digest: u64,
@@ -41,8 +45,12 @@ pub struct Store {
 struct Stream {
     name_hash: u64,
     retention: Retention,
+    /// Its marks count in indexes, which `numbering` turns into positions.
     records: Records,
+    numbering: Numbering,
     is_deleted: bool,
+    /// Its digest after the last change, which is checked at each use.
+    checksum: u64,
 }
 
 /// What a checkpoint has before each stream's chunks.
@@ -61,11 +69,12 @@ impl StateMachine for Store {
     const PARTS: Parts<Self> = Parts::NONE.with_costs().with_labels();
 
     fn new(partition: PartitionId) -> Store {
+        let partition = Checked::new(partition);
         Store { partition, streams: Default::default(), digest: 0, bytes_by_account: Vec::new() }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
-        let answer = self.own(command).and_then(|request| self.write(request, at.growth));
+        let answer = self.own(command).and_then(|request| self.write(request, at));
         codec::append(&answer.unwrap_or_else(Answer::Rejected), result);
     }
 
@@ -85,11 +94,16 @@ impl StateMachine for Store {
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
         write_piece(&codec::encode(&(self.streams.size() as u64)), to)?;
-        for (name, Stream { retention, records, is_deleted, .. }) in &self.streams {
+        for (name, Stream { retention, records, numbering, is_deleted, .. }) in &self.streams {
             let (held_from, first, end) = (records.held_from(), records.first(), records.end());
             let header = Header { name, retention: *retention, held_from, first, end };
             let mark = if *is_deleted { DELETED } else { &[] };
-            write_piece(&[&codec::encode(&header), mark].concat(), to)?;
+            let mut piece = codec::encode(&header);
+            if numbering.has_jumps() {
+                piece.extend(JUMPED);
+                codec::append(numbering, &mut piece);
+            }
+            write_piece(&[&piece, mark].concat(), to)?;
             records.between(held_from, end).try_for_each(|chunk| write_piece(chunk, to))?;
         }
         Ok(())
@@ -102,6 +116,11 @@ impl StateMachine for Store {
             let mut piece = read_piece(from, &mut header)?;
             let Header { name, retention, held_from, first, end } =
                 codec::take(&mut piece).map_err(invalid)?;
+            let mut numbering = Numbering::default();
+            if let Some(rest) = piece.strip_prefix(JUMPED) {
+                piece = rest;
+                numbering = codec::take(&mut piece).map_err(invalid)?;
+            }
             let is_deleted = match piece {
                 [] => false,
                 DELETED => true,
@@ -116,7 +135,9 @@ impl StateMachine for Store {
                 return Err(invalid("a stream's records do not match its header"));
             }
             records.trim(first);
-            store.change(name, |it| *it = Stream { retention, records, is_deleted, ..*it });
+            store.change(name, |it| {
+                *it = Stream { retention, records, numbering, is_deleted, ..*it }
+            });
         }
         Ok(store)
     }
@@ -149,7 +170,11 @@ impl Costs for Store {
     }
 
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
-        self.bytes_by_account.iter().copied().filter(|&(it, _)| it != self.partition).collect()
+        self.bytes_by_account
+            .iter()
+            .copied()
+            .filter(|&(it, _)| it != *self.partition.checked())
+            .collect()
     }
 }
 
@@ -172,29 +197,26 @@ impl Store {
     /// The request, if it really is for this partition. The client chose the route.
     fn own<'a>(&self, request: &'a [u8]) -> Result<Request<'a>, Rejection> {
         let request = Request::parse(request)?;
-        if request.belongs_in(self.partition) { Ok(request) } else { Err(Rejection::Invalid) }
+        if request.belongs_in(*self.partition.checked()) {
+            Ok(request)
+        } else {
+            Err(Rejection::Invalid)
+        }
     }
 
-    fn write(
-        &mut self,
-        request: Request<'_>,
-        growth: Growth,
-    ) -> Result<Answer<'static>, Rejection> {
-        let (name, may_grow) = (request.stream, growth == Growth::Allowed);
-        let before = self.streams.get(name).map(Stream::info);
+    fn write(&mut self, request: Request<'_>, at: Moment) -> Result<Answer<'static>, Rejection> {
+        let (name, may_grow) = (request.stream, at.growth == Growth::Allowed);
+        let before = self.get(name).map(Stream::info);
         match request.op {
             Op::Append { if_end, packed } => {
-                let first = admit(before, if_end, packed, may_grow)?;
-                self.change(name, |stream| stream.records.append(packed));
+                let mut first = admit(before, if_end, packed, may_grow)?;
+                self.change(name, |stream| first = stream.append(packed, at));
                 Ok(Answer::Appended { first })
             }
             Op::Trim { before: position } => {
-                let Info { first, end, .. } = self.find(name)?.info();
-                if position > end {
-                    return Err(Rejection::BeyondEnd { end });
-                }
+                let index = self.find(name)?.index_of(position)?;
                 Ok(Answer::Info(self.change(name, |Stream { records, .. }| {
-                    records.trim(records.mark_at(position.max(first)));
+                    records.trim(records.mark_at(index.max(records.first().position)));
                 })))
             }
             Op::Retain { .. } if before.is_none() && !may_grow => Err(Rejection::NoSpace),
@@ -219,8 +241,25 @@ impl Store {
         }
     }
 
+    /// Looks a stream up, and [reports](alteration) if the answer may come from altered memory.
+    fn get(&self, name: &str) -> Option<&Stream> {
+        let found = self.streams.get(name);
+        match found {
+            Some(stream) => stream.check(name),
+            None => self.check_neighbours(name),
+        }
+        found
+    }
+
+    /// A search that an altered name has misled ends next to that name.
+    fn check_neighbours(&self, name: &str) {
+        let before = self.streams.range::<str, _>((Unbounded, Included(name))).next_back();
+        let after = self.streams.range::<str, _>((Excluded(name), Unbounded)).next();
+        before.into_iter().chain(after).for_each(|(name, stream)| stream.check(name));
+    }
+
     fn find(&self, name: &str) -> Result<&Stream, Rejection> {
-        match self.streams.get(name).ok_or(Rejection::NotFound)? {
+        match self.get(name).ok_or(Rejection::NotFound)? {
             stream if stream.is_deleted => Err(Rejection::Deleted { end: stream.info().end }),
             stream => Ok(stream),
         }
@@ -231,22 +270,29 @@ impl Store {
     fn change(&mut self, name: &str, change: impl FnOnce(&mut Stream)) -> Info {
         if !self.streams.contains_key(name) {
             let (name_hash, records) = (xxh3_64(name.as_bytes()), Records::default());
-            let stream =
-                Stream { name_hash, retention: Retention::DEFAULT, records, is_deleted: false };
+            let stream = Stream {
+                name_hash,
+                retention: Retention::DEFAULT,
+                records,
+                numbering: Numbering::default(),
+                is_deleted: false,
+                checksum: 0,
+            };
             self.digest = self.digest.wrapping_add(stream.digest());
             *self.bytes_of_account(name) +=
-                STREAM_OVERHEAD_BYTES + name.len() as u64 + stream.records.size_bytes();
+                STREAM_OVERHEAD_BYTES + name.len() as u64 + stream.size_bytes();
             self.streams.insert_mut(name.into(), stream);
         }
         let stream = self.streams.get_mut(name).expect("it has been made");
-        let (old_digest, old_bytes) = (stream.digest(), stream.records.size_bytes());
+        let (old_digest, old_bytes) = (stream.digest(), stream.size_bytes());
         stream.is_deleted = false;
         change(stream);
         if stream.retention.when_full == WhenFull::Trim {
             stream.records.trim_to_fit(stream.retention.max_bytes);
         }
-        self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(stream.digest());
-        let (new_bytes, info) = (stream.records.size_bytes(), stream.info());
+        stream.checksum = stream.digest();
+        self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(stream.checksum);
+        let (new_bytes, info) = (stream.size_bytes(), stream.info());
         let bytes = self.bytes_of_account(name);
         *bytes = *bytes - old_bytes + new_bytes;
         info
@@ -280,7 +326,9 @@ impl Store {
     fn list(&self, top: &str, after: Option<&str>, result: &mut Vec<u8>) {
         let prefix = if top.is_empty() { String::new() } else { format!("{top}/") };
         let start = after.filter(|&it| *it >= *prefix).map_or(Included(&*prefix), Excluded);
+        self.check_neighbours(after.unwrap_or_default().max(&prefix));
         let below = self.streams.range::<str, _>((start, Unbounded));
+        let below = below.inspect(|(name, stream)| stream.check(name));
         let itself = self.streams.get_key_value(top).filter(|_| after.is_none());
         let mut all = itself.into_iter().chain(below.take_while(|it| it.0.starts_with(&prefix)));
         let (mut streams, mut last) = (Vec::new(), None);
@@ -295,7 +343,7 @@ impl Store {
     }
 }
 
-/// Judges an append to a stream that may not exist yet, and gives the position of its first record.
+/// Judges an append to a stream that may not exist yet, and gives the stream's end.
 fn admit(
     stream: Option<Info>,
     if_end: Option<u64>,
@@ -319,15 +367,49 @@ fn admit(
 }
 
 impl Stream {
+    fn check(&self, name: &str) {
+        if self.name_hash != xxh3_64(name.as_bytes()) || self.checksum != self.digest() {
+            alteration::report("a stream does not match its checksum");
+        }
+    }
+
     fn info(&self) -> Info {
-        let (first, end) = (self.records.first().position, self.records.end().position);
+        let [first, end] =
+            [self.records.first(), self.records.end()].map(|it| self.position_of(it));
         Info { first, end, bytes: self.records.kept_bytes(), retention: self.retention }
+    }
+
+    /// Returns the position of the first record.
+    fn append(&mut self, packed: &[u8], at: Moment) -> u64 {
+        let start = self.records.end();
+        if !packed.is_empty() {
+            self.numbering.on_append(start.position, at);
+        }
+        self.records.append(packed);
+        self.position_of(start)
+    }
+
+    fn position_of(&self, mark: Mark) -> u64 {
+        self.numbering.position_of(mark.position)
+    }
+
+    /// Fails for a position that this stream has never reached.
+    fn index_of(&self, position: u64) -> Result<u64, Rejection> {
+        match self.position_of(self.records.end()) {
+            end if position > end => Err(Rejection::BeyondEnd { end }),
+            _ => self.numbering.index_of(position),
+        }
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.records.size_bytes() + self.numbering.size_bytes()
     }
 
     fn digest(&self) -> u64 {
         let Info { first, end, bytes, retention: Retention { max_bytes, when_full } } = self.info();
         let flags = when_full as u64 | u64::from(self.is_deleted) << 8;
-        let facts = [first, end, bytes, max_bytes, flags, self.records.digest()];
+        let facts =
+            [first, end, bytes, max_bytes, flags, self.records.digest() ^ self.numbering.digest()];
         xxh3_64_with_seed(facts.map(u64::to_le_bytes).as_flattened(), self.name_hash)
     }
 
@@ -339,16 +421,21 @@ impl Stream {
         result: &mut Vec<u8>,
     ) -> Result<(), Rejection> {
         let Info { first, end, .. } = self.info();
-        let from = match from {
+        let from = match from.map(|position| self.index_of(position)).transpose()? {
             None => self.records.first(),
-            Some(position) if position < first => return Err(Rejection::Trimmed { first }),
-            Some(position) if position > end => return Err(Rejection::BeyondEnd { end }),
-            Some(position) => self.records.mark_at(position),
+            Some(index) if index < self.records.first().position => {
+                return Err(Rejection::Trimmed { first });
+            }
+            Some(index) => self.records.mark_at(index),
         };
         let to = self.records.end_of_page(from, max_bytes.min(MAX_PAGE_BYTES).into());
+        // The records of a page have consecutive positions.
+        let jump = self.numbering.next_jump(from.position).filter(|&index| index < to.position);
+        let to = jump.map_or(to, |index| self.records.mark_at(index));
+        let first = self.position_of(from);
         let length = (to.offset - from.offset) as usize;
         codec::append(
-            &Answer::Page { first: from.position, next: to.position, end, packed: &[] },
+            &Answer::Page { first, next: first + (to.position - from.position), end, packed: &[] },
             result,
         );
         // The encoding ends with the length of `packed`, which is one byte for an empty one.
@@ -379,4 +466,34 @@ fn read_piece<'a>(from: &mut dyn io::BufRead, piece: &'a mut Vec<u8>) -> io::Res
 
 fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_answer_relies_on_a_streams_altered_name_or_retention() {
+        let alterations: [fn(&mut Store); 3] = [
+            |it| it.streams.get_mut("orders").unwrap().retention.max_bytes ^= 1,
+            |it| it.streams.get_mut("orders").unwrap().is_deleted = true,
+            |it| {
+                let stream = it.streams["orders"].clone();
+                it.streams = it.streams.remove("orders").insert("nrders".into(), stream);
+            },
+        ];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut store = Store::new(PartitionId(1));
+            ["a", "orders", "z"].into_iter().for_each(|name| _ = store.change(name, |_| {}));
+            let reports = |store: &Store| {
+                [("orders", Op::Info), ("", Op::List { after: None })].map(|(stream, op)| {
+                    _ = store.answer(Request { stream, op }, &mut Vec::new());
+                    alteration::take().is_some()
+                })
+            };
+            assert_eq!(reports(&store), [false; 2]);
+            alter(&mut store);
+            assert_eq!(reports(&store), [true; 2], "alteration {index}");
+        }
+    }
 }

@@ -112,6 +112,7 @@ impl<S: StateMachine> Lane<S> {
             Broadcast::Moving { partition, responder, command } => {
                 self.apply_moving(partition, &command, position, responder, sink);
             }
+            Broadcast::Message(record) => self.apply_wide_message(record, position, sink),
             Broadcast::Memory(report) => self.global.apply_memory_report(report),
             Broadcast::Growth(vote) => {
                 if self.global.hold_back_vote(&vote) {
@@ -237,7 +238,8 @@ impl<S: StateMachine> Lane<S> {
             return Err(Refusal::Invalid);
         }
         let account = || S::PARTS.costs.account_in(self.global.format(), partition, command.bytes);
-        let at = self.global.moment(holder, partition, account, position, width);
+        let accounts = (account, || (S::PARTS.costs.second_account_of)(command.bytes));
+        let at = self.global.moment(holder, partition, accounts, position, width);
         let floor = self.global.sessions.judge_for::<S>(command, home, at.log_ms)?;
         let (slot, watched) = (self.global.slot(), !self.global.watches.is_empty());
         let result_limit = self.global.result_limit(floor);

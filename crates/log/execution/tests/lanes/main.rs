@@ -1,5 +1,6 @@
 //! Lanes, fed a log by hand.
 
+mod accounts;
 mod budget;
 mod equivalence;
 mod feed;
@@ -11,6 +12,7 @@ mod locks;
 mod logged_reads;
 mod memory;
 mod migration;
+mod parts;
 mod payloads;
 mod probe;
 mod release_0_1;

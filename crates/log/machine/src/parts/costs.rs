@@ -44,6 +44,12 @@ pub trait Costs: StateMachine {
         here
     }
 
+    /// Another account that the command can make larger. From format 5 on, the command may not grow
+    /// while either account is stopped. It is called only while some account is.
+    fn second_account_of(_command: &[u8]) -> Option<PartitionId> {
+        None
+    }
+
     /// How much of [`size_bytes`](StateMachine::size_bytes) belongs to each account but this partition's own.
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         Vec::new()
@@ -59,6 +65,7 @@ pub struct CostCalls<S> {
     pub payload_of: fn(&[u8]) -> Payload,
     pub accounts_since: LogFormat,
     pub account_of: fn(PartitionId, &[u8]) -> PartitionId,
+    pub second_account_of: fn(&[u8]) -> Option<PartitionId>,
     pub bytes_of_other_accounts: fn(&S) -> Vec<(PartitionId, u64)>,
 }
 
@@ -70,6 +77,7 @@ impl<S: StateMachine> CostCalls<S> {
         payload_of: |_| Payload::default(),
         accounts_since: LogFormat(0),
         account_of: |here, _| here,
+        second_account_of: |_| None,
         bytes_of_other_accounts: |_| Vec::new(),
     };
 
@@ -98,6 +106,7 @@ impl<S: Costs> Parts<S> {
             payload_of: S::payload_of,
             accounts_since: S::ACCOUNTS_SINCE,
             account_of: S::account_of,
+            second_account_of: S::second_account_of,
             bytes_of_other_accounts: S::bytes_of_other_accounts,
         };
         self

@@ -11,9 +11,10 @@
 //! q{log time}{id}          nothing but its name, which puts the entries in the order of their expiry
 //! ```
 //!
-//! **Invariant: every partition that holds a part of a volume knows whether it keeps a trash.** All
+//! **Invariant: if a volume keeps a trash, every partition that holds a part of it has its flag set.** All
 //! holders take part in `trash_set`. A partition becomes a holder only in a transaction with the home,
-//! whose vote tells it.
+//! whose vote tells it. Only a transaction that holds a lock in the volume may clear a flag, since no other is
+//! ordered with `trash_set`. A flag that is set in vain sends one delete to the home, which clears it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{Break, Continue};
@@ -22,17 +23,17 @@ use gridlog_machine::{Actions, Moment, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::Namespace;
 use super::command::Refusal;
 use super::entry::new_record;
+use super::{Namespace, format_4};
 use crate::api::{
     Answer, Collection, Details, Error, FULL_PAGE_BYTES, Fields, Kind, MAX_NUMBER,
-    MAX_PAGE_ENTRIES, Op, TrashEntry, TrashPage, volume_of,
+    MAX_PAGE_ENTRIES, Op, TrashEntry, TrashPage, partition_of, volume_of,
 };
-use crate::hidden::trash_of;
+use crate::hidden::{is_hidden, trash_of};
 use crate::layout::{Ledger, Ranges, Row};
 use crate::path::Path;
-use crate::store::{Packed, Record, Usage};
+use crate::store::{EntryId, Packed, Record, Usage};
 
 /// What the two records that describe an entry count for in the trash.
 pub const NOTES: Usage = Usage { names: 2, bytes: 0 };
@@ -61,6 +62,12 @@ impl Disposal {
 
 pub fn entry_path(trash: &str, id: u64) -> String {
     format!("{trash}/e{id:016x}")
+}
+
+/// The ID under which the entry at `path` is filed, if it is at the top of a trash.
+pub fn id_in_trash(path: Path<'_>) -> Option<u64> {
+    let digits = path.name().strip_prefix('e').filter(|_| path.depth() == 2)?;
+    u64::from_str_radix(digits, 16).ok()
 }
 
 /// Where an entry is for a moment. A command does not show the ID that will name it.
@@ -116,6 +123,30 @@ impl Namespace {
         };
     }
 
+    /// Format 4 could leave a holder's flag cleared while its volume kept a trash. So before its first write in
+    /// a later format, a partition sets the flag of every volume whose home is elsewhere.
+    #[inline]
+    pub(super) fn repair_trash_flags(&mut self, at: Moment) {
+        if !*self.has_repaired_trash_flags && !format_4::governs(at) {
+            self.has_repaired_trash_flags.set(true);
+            self.assume_trashes();
+        }
+    }
+
+    /// A disputed volume is left out, since its holders cannot ask the home.
+    #[cold]
+    pub(super) fn assume_trashes(&mut self) {
+        let is_guest = |name: &&String| {
+            !is_hidden(name.as_bytes())
+                && partition_of(name) != self.partition
+                && !self.is_disputed(Path::of_stored(&format!("/{name}")))
+        };
+        let volumes = self.layout.children(EntryId::ROOT).keys().filter(is_guest);
+        for volume in Vec::from_iter(volumes.cloned()) {
+            self.note_trash(&volume, true);
+        }
+    }
+
     /// The record at a hidden path.
     pub(super) fn hidden_record(&self, path: &str) -> Option<Record> {
         Some(self.store.locate(Path::of_stored(path)).ok()?.occupant?.record)
@@ -133,6 +164,22 @@ impl Namespace {
         let first = directory.entries.scan_from(b"q", |_, value| Break(Packed(value).unpack()));
         let record = self.hidden_record(trash)?;
         first.break_value().filter(|note| expiry_ms(&record, note) <= log_ms)
+    }
+
+    /// The log time at which the newest entry of a volume's trash expires. Only the home partition has any.
+    pub(super) fn last_expiry_ms(&self, volume: &str) -> Option<u64> {
+        let trash = &trash_of(volume);
+        let directory = self.store.directory(self.store.resolve(Path::of_stored(trash)).ok()?);
+        let first_since = |log_ms: u64| {
+            let start = format!("q{log_ms:016x}");
+            let first = |_: &[u8], value: &[u8]| Break(Packed(value).unpack());
+            directory.entries.scan_from(start.as_bytes(), first).break_value()
+        };
+        // A directory is scanned only forwards, so this finds the time of the last note bit by bit.
+        let with_bit =
+            |time: u64, bit: u32| first_since(time | 1 << bit).map_or(time, |_| time | 1 << bit);
+        let newest = first_since((0..u64::BITS).rev().fold(0, with_bit))?;
+        Some(expiry_ms(&self.hidden_record(trash)?, &newest))
     }
 
     pub(super) fn list_trash(
@@ -209,7 +256,10 @@ impl Namespace {
     /// Files the entry that has just arrived in the trash from `path`.
     pub(super) fn file_in_trash(&mut self, at: Moment, trash: &str, id: u64, path: Path<'_>) {
         let name = entry_path(trash, id);
-        // An uneven backup can have a file at two paths, and the later delete counts.
+        // A restore of an uneven backup by release 0.2 could leave two files with one ID.
+        if !format_4::governs(at) {
+            self.refile_under_free_id(trash, id);
+        }
         self.discard(Path::of_stored(&name), &mut Actions::default());
         self.remove_notes(trash, id);
         let arrived = arrival_path(trash);
@@ -229,6 +279,27 @@ impl Namespace {
         self.set_entry(Path::of_stored(&format!("{trash}/{}", note_name(id))), Some(&note));
         self.set_entry(Path::of_stored(&queue_path(trash, &note)), Some(&queued));
         self.expire_a_few(at, trash);
+    }
+
+    /// Makes way for another file with this ID. The one that is there keeps its record.
+    fn refile_under_free_id(&mut self, trash: &str, id: u64) {
+        let (path, note_path) = (entry_path(trash, id), |id| format!("{trash}/{}", note_name(id)));
+        let is_file = self.hidden_record(&path).is_some_and(|it| !it.is_directory());
+        let Some(note) = is_file.then(|| self.hidden_record(&note_path(id))).flatten() else {
+            return;
+        };
+        // A log does not reach the upper half of all numbers.
+        let mut ids = (0..MAX_NUMBER - id / 2).rev();
+        let free = ids.find(|&it| self.hidden_record(&entry_path(trash, it)).is_none());
+        let note = Record { id: free.expect("the numbers do not run out"), ..note };
+        self.remove_notes(trash, id);
+        self.rename_in_place(
+            Path::of_stored(&path),
+            Path::of_stored(&entry_path(trash, note.id)).name(),
+        );
+        self.set_entry(Path::of_stored(&note_path(note.id)), Some(&note));
+        let queued = Record { details: Default::default(), ..note };
+        self.set_entry(Path::of_stored(&queue_path(trash, &queued)), Some(&queued));
     }
 
     pub(super) fn remove_notes(&mut self, trash: &str, id: u64) {

@@ -43,7 +43,7 @@ use super::command::{Command, Refusal, is_compound};
 use super::import::{FirstEntry, Import};
 use super::quota::{Amounts, Room, Shortfall};
 use super::rename::Rename;
-use super::{Namespace, format_3};
+use super::{Namespace, format_3, format_4};
 use crate::api::{Answer, Error, MAX_CARRIED_BYTES, Op, Receipt, Redirect, Reply, partition_of};
 use crate::change::Aftermath;
 use crate::path::Path;
@@ -121,9 +121,10 @@ impl<'a> Request<'a> {
         if format_3::governs(at) {
             format_3::check_is_known(op, options).map_err(Reply::Err)?;
         }
+        format_4::check_is_meant(at, options).map_err(Reply::Redirect)?;
         match is_compound(&op) || options.may_trash {
             true if op.width() > at.width => Err(Reply::Err(Error::Invalid)),
-            true => Compound::parse(op, path).map(Request::Compound),
+            true => Compound::parse(at.format, op, path).map(Request::Compound),
             false => Self::of_single(at, command).map_err(Reply::Err),
         }
     }
@@ -171,6 +172,20 @@ impl<'a> Request<'a> {
 
     fn ends(&self) -> [Option<Path<'_>>; 2] {
         [self.source(), Some(self.target())]
+    }
+
+    /// Whether it holds a lock in its volumes. Without one, a `trash_set` may commit between its votes and its commit point.
+    fn holds_locks(&self) -> bool {
+        !matches!(self, Request::Forget(..) | Request::QuotaGet(_) | Request::Reap)
+    }
+
+    /// Whether it is a recursive delete of a volume. Each participant then drops all that it has, which is
+    /// safe even if they disagree about the layout.
+    fn ends_dispute(&self, at: Moment) -> bool {
+        let Request::Compound(Compound { steps, .. }) = self else { return false };
+        !format_4::governs(at)
+            && matches!(steps[0].op.general(), Op::RemoveAll { .. })
+            && steps[0].path.depth() == 1
     }
 
     /// The path that is written. For a rename that is its target.
@@ -243,7 +258,7 @@ impl Namespace {
     ) -> Voting {
         match Request::parse(at, transaction.command) {
             Err(_) => Voting::Cast(Vec::new()),
-            Ok(request) if self.names_disputed_volume(&request) => {
+            Ok(request) if self.names_disputed_volume(&request) && !request.ends_dispute(at) => {
                 let mut vote = Statement::default();
                 vote.say(Fact::Disputed);
                 vote.cast()
@@ -408,8 +423,10 @@ impl Namespace {
             Err(reply) => return reply,
         };
         let evidence = &Evidence::of(transaction);
+        let is_current = request.holds_locks() || format_4::governs(at);
+        let current_ends = if is_current { request.ends() } else { [None; 2] };
         self.tracking_queues(at, request.ends(), evidence, actions, |it, actions| {
-            it.tracking_trash(request.ends(), evidence, |it| match &request {
+            it.tracking_trash(current_ends, evidence, |it| match &request {
                 Request::Compound(compound) => {
                     it.commit_compound(at, compound, (transaction, evidence), promised, actions)
                 }

@@ -1,0 +1,200 @@
+//! Finds out that this process has gone back in time, as when its virtual machine is reverted.
+//!
+//! From inside, that looks like a pause. But the process has forgotten votes that it cast and slots that
+//! it gave out, and only its peers can tell it so. Each server therefore shows each other a rising count,
+//! and echoes the highest that it has been shown. An echo above the process's own count is from a
+//! future that it has forgotten.
+//!
+//! Invariant: the count for a peer rises only when that peer echoes it. So a reverted process cannot
+//! overtake the echo, however long it is cut off. No pause, loss or reordering can raise a false alarm.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gridlog_protocol::wire::message::{Envelope, Message};
+use gridlog_protocol::wire::pulse::Pulse;
+use gridlog_protocol::{Context, LogFormat, Member, NodeId, Time};
+
+/// A busy link carries one pulse in this time. A pulse follows another message, and needs no packet.
+const PULSE_GAP: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Pulses {
+    peers: BTreeMap<NodeId, Peer>,
+    /// The peers whose [opening](Self::take_openings) has changed.
+    changed: Vec<NodeId>,
+    /// A peer that knew this process at a later time.
+    pub known_later_by: Option<NodeId>,
+}
+
+#[derive(Default)]
+struct Peer {
+    can_read_pulses: bool,
+    count: u64,
+    /// The highest pulse of its latest process.
+    seen: Option<Pulse>,
+    next_pulse: Time,
+}
+
+impl Pulses {
+    /// The pulse to send behind `message`, if one is due.
+    pub fn on_sent(&mut self, to: NodeId, message: &Message, cx: &Context) -> Option<Envelope> {
+        if message.is_bulky() {
+            return None;
+        }
+        let peer = self.peers.entry(to).or_default();
+        if !peer.can_read_pulses || cx.now < peer.next_pulse {
+            return None;
+        }
+        peer.next_pulse = cx.now + PULSE_GAP;
+        (is_server(cx.me, cx) && is_server(to, cx)).then(|| peer.pulse(cx))
+    }
+
+    pub fn on_pulse(&mut self, from: NodeId, theirs: Pulse, echo: Option<Pulse>, cx: &Context) {
+        if !is_server(from, cx) {
+            return;
+        }
+        let peer = self.peers.entry(from).or_default();
+        peer.can_read_pulses = true;
+        match echo.filter(|it| it.incarnation == cx.incarnation) {
+            Some(echo) if echo.count > peer.count => self.known_later_by = Some(from),
+            Some(echo) if echo.count == peer.count => peer.count += 1,
+            _ => {}
+        }
+        if peer
+            .seen
+            .is_none_or(|it| it.incarnation != theirs.incarnation || it.count < theirs.count)
+        {
+            peer.seen = Some(theirs);
+            self.changed.push(from);
+        }
+    }
+
+    /// Notes a peer that is in a membership of format 5. Any other may run a release that cannot read a
+    /// pulse, and must still be able to read that the cluster has been upgraded.
+    pub fn on_message(&mut self, from: NodeId, envelope: &Envelope, cx: &Context) {
+        let is_current = (envelope.log, envelope.epoch) == (cx.log, cx.membership.epoch);
+        if is_current && cx.membership.format >= LogFormat::V5 && !envelope.message.is_bulky() {
+            self.peers.entry(from).and_modify(|peer| peer.can_read_pulses = true);
+        }
+    }
+
+    /// The changes to what each peer is sent first on a new connection. A reverted process has to connect
+    /// anew, and so reads the echo before anything else from that peer.
+    pub fn take_openings(&mut self, cx: &Context) -> impl Iterator<Item = (NodeId, Envelope)> {
+        self.changed.drain(..).map(|peer| (peer, self.peers[&peer].pulse(cx)))
+    }
+}
+
+impl Peer {
+    fn pulse(&self, cx: &Context) -> Envelope {
+        let own = Pulse { incarnation: cx.incarnation, count: self.count };
+        let message = Message::Pulse { own, echo: self.seen };
+        Envelope { log: cx.log, epoch: cx.membership.epoch, message }
+    }
+}
+
+fn is_server(node: NodeId, cx: &Context) -> bool {
+    cx.membership.nodes.get(&node).is_some_and(Member::is_trusted)
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_cluster::Layout;
+    use gridlog_protocol::{Epoch, Membership, Settings};
+
+    use super::*;
+
+    const EPOCH: Epoch = Epoch(1);
+
+    struct Process {
+        pulses: Pulses,
+        cx: Context,
+    }
+
+    impl Process {
+        fn start(index: usize, format: LogFormat, seed: u64) -> Process {
+            let membership =
+                Membership { format, epoch: EPOCH, ..Layout::default().membership().unwrap() };
+            let me = *membership.nodes.keys().nth(index).unwrap();
+            let cx = Context::new(me, membership.into(), Settings::default(), seed);
+            Process { pulses: Pulses::default(), cx }
+        }
+
+        fn send(&mut self, to: NodeId) -> Option<Envelope> {
+            self.cx.now = self.cx.now + PULSE_GAP;
+            self.pulses.on_sent(to, &Message::Hello, &self.cx)
+        }
+
+        /// Says hello to `peer`, which answers in this epoch.
+        fn greet(&mut self, peer: NodeId, epoch: Epoch) {
+            assert_eq!(self.send(peer), None);
+            let answer = Envelope { log: None, epoch, message: Message::Hello };
+            self.pulses.on_message(peer, &answer, &self.cx);
+        }
+
+        fn receive(&mut self, from: NodeId, envelope: &Envelope) {
+            let Message::Pulse { own, echo } = envelope.message else { panic!("{envelope:?}") };
+            self.pulses.on_pulse(from, own, echo, &self.cx);
+        }
+    }
+
+    /// Two processes after so many round trips, and all that the second has sent. A run with fewer
+    /// round trips gives a snapshot of the same two.
+    fn after(round_trips: usize) -> (Process, Process, Vec<Envelope>) {
+        let [mut a, mut b] = [0, 1].map(|it| Process::start(it, LogFormat::V5, it as u64));
+        a.greet(b.cx.me, EPOCH);
+        let mut sent = Vec::new();
+        for _ in 0..round_trips {
+            b.receive(a.cx.me, &a.send(b.cx.me).unwrap());
+            sent.extend(b.send(a.cx.me));
+            a.receive(b.cx.me, sent.last().unwrap());
+        }
+        (a, b, sent)
+    }
+
+    fn opening_of(peer: &mut Process) -> Envelope {
+        peer.pulses.take_openings(&peer.cx).last().unwrap().1
+    }
+
+    #[test]
+    fn a_reverted_process_finds_out_from_an_opening_however_long_it_was_cut_off() {
+        let (mut reverted, mut peer) = (after(5).0, after(7).1);
+        (0..1000).for_each(|_| drop(reverted.send(peer.cx.me)));
+        reverted.receive(peer.cx.me, &opening_of(&mut peer));
+        assert_eq!(reverted.pulses.known_later_by, Some(peer.cx.me));
+    }
+
+    #[test]
+    #[should_panic(expected = "running-machine-is-resumed")]
+    fn a_reverted_process_finds_out_from_a_peer_that_has_not_heard_from_it_since_the_snapshot() {
+        let (mut reverted, mut peer, _) = after(5);
+        reverted.receive(peer.cx.me, &opening_of(&mut peer));
+        assert!(reverted.pulses.known_later_by.is_some(), "running-machine-is-resumed");
+    }
+
+    #[test]
+    fn neither_a_restart_nor_repeated_and_reordered_pulses_raise_an_alarm() {
+        let (running, peer, sent) = after(5);
+        for mut process in [running, Process::start(0, LogFormat::V5, 7)] {
+            sent.iter().rev().chain(&sent).for_each(|it| process.receive(peer.cx.me, it));
+            assert_eq!(process.pulses.known_later_by, None);
+        }
+    }
+
+    #[test]
+    fn only_a_servers_echo_is_believed() {
+        let (mut reverted, mut peer) = (after(5).0, after(7).1);
+        reverted.receive(peer.cx.membership.next_id, &opening_of(&mut peer));
+        assert_eq!(reverted.pulses.known_later_by, None);
+    }
+
+    #[test]
+    fn no_pulse_is_sent_to_a_peer_that_may_be_in_format_4() {
+        for (format, epoch) in [(LogFormat::V4, EPOCH), (LogFormat::V5, Epoch(0))] {
+            let [mut a, b] = [0, 1].map(|it| Process::start(it, format, 0));
+            a.greet(b.cx.me, epoch);
+            assert_eq!(a.send(b.cx.me), None);
+        }
+    }
+}
