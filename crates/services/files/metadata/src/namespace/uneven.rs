@@ -63,6 +63,7 @@ impl Namespace {
             pending: _,
             // No other partition depends on these.
             partition: _,
+            copy_of_partition: _,
             spread_history: _,
             departures: _,
             has_repaired_trash_flags: _,
