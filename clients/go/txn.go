@@ -3,7 +3,6 @@ package gridlog
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -91,13 +90,13 @@ func (c *Client) Commit(ctx context.Context, t *Txn) ([]*pb.TxnResult, error) {
 	if t.err != nil {
 		return nil, t.err
 	}
-	it := new(change)
-	for _, op := range t.ops {
+	// The copy gets the tokens of the leases that are held now.
+	q, it := proto.CloneOf(&pb.TxnRequest{Ops: t.ops}), new(change)
+	for _, op := range q.Ops {
 		it.withDelete(op.GetDelete()).withRename(op.GetRename())
 	}
 	var answer *pb.TxnResponse
 	err := c.changing(ctx, it, func() (err error) {
-		q := &pb.TxnRequest{Ops: slices.Clone(t.ops)}
 		answer, err = write(ctx, c, pb.NamespaceClient.Txn, q, &q.Identity)
 		if failure := answer.GetFailure(); failure != nil {
 			return &StepError{Index: int(failure.Index), Err: Code(failure.Error).because(failure.Message)}

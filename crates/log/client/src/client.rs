@@ -11,11 +11,12 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::NO_FLOOR;
-use gridlog_protocol::{ClientId, MachineId, Participants, PartitionId, Route};
+use gridlog_protocol::{ClientId, LogFormat, MachineId, Participants, PartitionId, Route};
 use slab::Slab;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Sleep, sleep, timeout_at};
 
+use crate::core::Directory;
 use crate::pipeline::CLOSE_TIMEOUT;
 use crate::{
     Call, ClusterWith, Failure, Identity, OpenedSession, Options, Pipeline, Routes, Token,
@@ -43,7 +44,8 @@ pub struct Client {
     room: Arc<Semaphore>,
     /// Tells the worker that some caller has gone before its answer came.
     has_cancelled: Arc<AtomicBool>,
-    machine: Option<MachineId>,
+    /// `None` for a client that has no cluster.
+    directory: Option<Arc<Directory>>,
     timeout: Duration,
     is_impatient: bool,
     retries_refusals: bool,
@@ -69,13 +71,14 @@ impl Client {
     pub fn new(cluster: &ClusterWith<impl Routes>, options: Options) -> Client {
         let (jobs, inbox) = mpsc::unbounded_channel();
         let room = Arc::new(Semaphore::new(options.window.clamp(QUEUED_JOBS, u32::MAX as usize)));
-        let (machine, routes) = (cluster.directory().machine, Arc::new(cluster.routes().clone()));
+        let (directory, routes) =
+            (Some(cluster.directory().clone()), Arc::new(cluster.routes().clone()));
         let (timeout, retries_refusals) = (options.timeout, options.retry_refusals);
         let client = Client {
             jobs,
             room: room.clone(),
             has_cancelled: Arc::default(),
-            machine,
+            directory,
             timeout,
             is_impatient: false,
             retries_refusals,
@@ -120,7 +123,7 @@ impl Client {
                 jobs,
                 room,
                 has_cancelled: Arc::default(),
-                machine: None,
+                directory: None,
                 timeout,
                 is_impatient: false,
                 retries_refusals: false,
@@ -156,7 +159,12 @@ impl Client {
 
     /// The state machine that its connections ask for.
     pub fn machine(&self) -> Option<MachineId> {
-        self.machine
+        self.directory.as_ref()?.machine
+    }
+
+    /// The log's format, as of the latest membership that this process has learned.
+    pub fn format(&self) -> Option<LogFormat> {
+        Some(self.directory.as_ref()?.membership()?.format)
     }
 
     /// The cache of routes of its cluster, if that is an `R`.

@@ -113,6 +113,9 @@ pub enum Command {
         /// Keep it out of the volume's trash
         #[arg(long, requires = "recursive")]
         permanent: bool,
+        /// Delete the files below it even if they are leased
+        #[arg(long, requires = "recursive")]
+        break_leases: bool,
         #[command(flatten)]
         guard: GuardArgs,
     },
@@ -326,9 +329,22 @@ impl Command {
                 let (guard, to_guard) = (guard.into(), to_guard.into());
                 (Op::Move { from, to, replace, guard, to_guard }, timeout)
             }
-            Command::Rm { ref path, ref timeout, recursive: true, permanent, guard, .. } => {
+            Command::Rm {
+                ref path,
+                ref timeout,
+                recursive: true,
+                permanent,
+                break_leases,
+                guard,
+                ..
+            } => {
                 let (path, guard) = (without_last_slash(path), guard.into());
-                (Op::RemoveAll { path, guard, is_permanent: permanent }, timeout)
+                let leases =
+                    if break_leases { api::EndedLeases::All } else { api::EndedLeases::NONE };
+                (
+                    Op::RemoveAll { path, guard, is_permanent: permanent }.ending_leases(leases),
+                    timeout,
+                )
             }
             Command::Rm { ref path, ref timeout, guard, .. } => {
                 (Op::Remove { path: without_last_slash(path), guard: guard.into() }, timeout)

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use gridlog_execution::{Snapshot, lane_of};
+use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::feed::{self, Entry, LINGER, Miss, Question, Scope};
 use gridlog_protocol::wire::value::Broadcast;
 use gridlog_protocol::{ClientId, NodeId, PartitionId, Position, Route, ShardId, codec};
 
-use crate::harness::{Cluster, Reply, Write, lanes, one, two};
+use crate::harness::{Cluster, Reply, Write, lanes, one, replica_of, two};
 use crate::probe::Probe;
 
 const FIRST: Scope = Scope::One(PartitionId(1));
@@ -71,6 +72,7 @@ fn only_watched_partitions_record_and_only_from_then_on() {
     assert!(matches!(ask(&mut cluster, 1, FIRST, 0), Err(Miss::KeptAfter(Position(1), _))));
     assert_eq!(ask(&mut cluster, 1, FIRST, 4), Err(Miss::EndsAt(Position(3))));
     assert_eq!(ask(&mut cluster, 2, FIRST, 1), Err(Miss::NotRecording));
+    assert_eq!(ask(&mut cluster, 2, FIRST, 4), Err(Miss::EndsAt(Position(3))));
     cluster.add_broadcast(Broadcast::Watch(Scope::All));
     cluster.tick(0);
     assert!(matches!(ask(&mut cluster, 1, Scope::All, 1), Err(Miss::KeptAfter(Position(3), _))));
@@ -155,6 +157,24 @@ fn the_oldest_changes_give_way_and_a_watcher_of_them_is_told() {
         ask(&mut cluster, 1, Scope::All, kept).unwrap().changes,
         Vec::from_iter(kept + 1..=8001)
     );
+}
+
+#[test]
+fn on_a_full_shard_the_feed_keeps_its_size_and_grows_only_to_a_small_share() {
+    for writes_before in [1, 30_000] {
+        let (mut cluster, client) = watched(1, 1, Scope::All);
+        (1..=writes_before).for_each(|seq| write(&mut cluster, client, seq, one(1)));
+        cluster.tick(500);
+        let expected = cluster.lanes[0].size_bytes().max(256 << 10);
+        let (shard, limit_bytes, restriction) = (ShardId(0), 16 << 20, Restriction::All);
+        let (replica, measured_ms) = (replica_of(shard), cluster.lanes[0].global().log_ms());
+        let report = MemoryReport { shard, replica, measured_ms, limit_bytes, restriction };
+        cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
+        (1..=40_000).for_each(|seq| write(&mut cluster, client, writes_before + seq, one(1)));
+        cluster.tick(500);
+        let size = cluster.lanes[0].size_bytes();
+        assert!((expected / 2..expected + 1024).contains(&size), "{size} of {expected}");
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use gridlog_machine::parts::{ChangeFeed, Costs, Parts, Routing, Transactions, UnevenRepair};
+use gridlog_machine::uneven::{Disputed, Duplicate, Items};
 use gridlog_machine::{
     Actions, Growth, Locks, Moment, Participants, PartitionId, Position, Reading, StateMachine,
     Tally, Transaction, Voting,
@@ -280,6 +281,10 @@ impl Costs for Spy {
         Namespace::extra_work(vote)
     }
 
+    fn second_account_of(command: &[u8]) -> Option<PartitionId> {
+        Namespace::second_account_of(split(command).1)
+    }
+
     fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
         Namespace::account_of(here, split(command).1)
     }
@@ -332,5 +337,13 @@ impl UnevenRepair for Spy {
 
     fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
         self.1.replace_ids(ambiguous);
+    }
+
+    fn items(&self) -> Vec<Items> {
+        self.1.items()
+    }
+
+    fn resolve_duplicates(&mut self, duplicates: &[Duplicate], report: &mut Disputed) {
+        self.1.resolve_duplicates(duplicates, report);
     }
 }

@@ -9,7 +9,7 @@ use gridlog_machine::{Growth, LogFormat, Moment};
 use super::command::Refusal;
 use super::entry::{check_is_expected, check_token};
 use super::ownership::Found;
-use super::{Namespace, format_3};
+use super::{Namespace, format_3, format_4};
 use crate::api::{Answer, Error, Guard, Kind, Op, Redirect, partition_of};
 use crate::path::Path;
 use crate::search::{count_slashes, shared_prefix_len};
@@ -154,17 +154,19 @@ impl<'a> Rename<'a> {
     }
 
     /// Refuses what would take more memory in the target's partition, if it has none left.
+    /// `displaced` is what leaves the target's name, by a replacement or an exchange.
     /// `is_arriving` says that the entry comes from another volume or another partition. A
     /// directory that arrives is not measured, and is taken to need memory.
     pub fn check_space(
         &self,
         growth: Growth,
-        moved: &Move,
+        source: &Found,
+        displaced: Option<&Found>,
         is_arriving: bool,
     ) -> Result<(), Error> {
-        let is_refused = match (&moved.replaced, is_arriving) {
-            (Some(old), true) if !old.record.is_directory() => {
-                growth == Growth::Stopped && moved.source.charged_bytes() > old.charged_bytes()
+        let is_refused = match (displaced, is_arriving) {
+            (Some(old), true) if !old.record.is_directory() && !source.record.is_directory() => {
+                growth == Growth::Stopped && source.charged_bytes() > old.charged_bytes()
             }
             (_, true) => growth != Growth::Allowed,
             // The volume loses one name and one record, and gains nothing.
@@ -188,7 +190,10 @@ impl Namespace {
         let Some(moved) = checked else { return Ok(rename.answer(version)) };
         let common = self.common_ancestor(rename, &from, &to);
         self.check_room(at, to.parent, common, moved.growth)?;
-        rename.check_space(at.growth, &moved, rename.crosses_volumes())?;
+        let is_arriving = rename.crosses_volumes();
+        let freed =
+            moved.replaced.as_ref().filter(|_| !(is_arriving && self.keeps_replaced(at, rename)));
+        rename.check_space(at.growth, &moved.source, freed, is_arriving)?;
         if self.may_send_lease(at, rename) {
             if partition_of(rename.from.as_str()) != self.partition {
                 return Err(Redirect::NeedsHome.into());
@@ -200,6 +205,14 @@ impl Namespace {
         let Some(renewed) = moved.renewed(at) else { return Ok(rename.answer(version)) };
         self.set_entry(rename.to, Some(&renewed));
         Ok(rename.answer(renewed.version))
+    }
+
+    /// Whether memory has run out, and a file that the rename replaces here stays as a dead file. It then
+    /// makes no room for one that arrives from elsewhere.
+    pub(super) fn keeps_replaced(&self, at: Moment, rename: &Rename<'_>) -> bool {
+        at.growth != Growth::Allowed
+            && !format_4::governs(at)
+            && self.collection_of(rename.to.as_str()).is_some()
     }
 
     pub(super) fn common_ancestor(
