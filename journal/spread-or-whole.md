@@ -36,7 +36,7 @@ The forecast also took every lane to have a core. A replica now reports its shar
 | --- | --- |
 | Rely on the trial | Rejected: it sees only whether the present demand is carried, and not at what latency |
 | Measure the idle cores | Rejected on paper: a cut is made well below the peak, and the other roles' CPU grows until then |
-| Use the share of cores from which the default number of lanes comes | Chosen. It does not know of other programs, which is a [known issue](../docs/known-issues.md) |
+| Use the share of cores from which the default number of lanes comes | Chosen. It does not know of other programs, which is a [known issue](../README.md#known-issues) |
 
 ## Listed directories stay whole
 

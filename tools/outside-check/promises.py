@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-KNOWN_ISSUES = Path(__file__).resolve().parents[2] / "docs/known-issues.md"
+KNOWN_ISSUES = Path(__file__).resolve().parents[2] / "README.md"
 
 # Lost data, wrong answers and rights that were not given. None of these is ever excused.
 SAFETY = {

@@ -4,6 +4,7 @@ was down.
 The node starts a second before the others answer. The thief speaks under its own former ID, which
 that node still trusts, and the node passes the forged membership on. The case tries `certs revoke`
 too, and goes on if there is no such command. CONTROL=1 leaves the node running during the removal.
+UNREVOKED=1 only removes the server.
 """
 
 import os
@@ -28,7 +29,8 @@ def scenario():
     time.sleep(3)
     forged = wire.Line(nodes["batcher-0"]["address"], certs, stolen).membership()
     callee = wire.Line(nodes["batcher-0"]["address"], certs, stolen)
-    cluster.attempt("certs", "revoke", stolen)
+    if not os.environ.get("UNREVOKED"):
+        cluster.attempt("certs", "revoke", stolen)
     epoch, callee.id = forged.epoch, forged.names[away]
     forged.epoch, forged.next_id = epoch + 1000, forged.next_id + 100
     forged.members[forged.next_id - 1] = (

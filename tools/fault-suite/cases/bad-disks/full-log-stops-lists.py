@@ -1,0 +1,32 @@
+"""While the log is full, a split directory cannot be listed or counted, though "reads go on".
+
+Two replicas are down, so the acceptors' small disks fill. In the control the directory is not split.
+"""
+
+from harness.case import CONTROL, main, need, say
+from harness.cluster import SMALL, NodeByNode
+
+
+def scenario():
+    with NodeByNode(*SMALL, "--lanes", 1) as cluster:
+        for name in cluster.named("acceptor"):
+            cluster.small_disk(cluster.folders[name], 100)
+        cluster.start_all()
+        cluster.load(["/acme/a", "/acme/z"])
+        if not CONTROL:
+            cluster.run("split", "/acme", "--at", "m")
+        cluster.kill("replica-0-1", "replica-0-2")
+        cluster.run("ls", "/acme")
+        listing = "".join(f"/other/{number:0250}\0" for number in range(40_000))
+        any(cluster.attempt("import", "-", "--timeout", 2, input=listing).returncode for _ in range(20))
+        need(cluster.full_acceptors(), "the log did not fill")
+        cluster.run("stat", "/acme/a"), cluster.run("stat", "/acme/z")
+        failed = []
+        for command in "ls", "quota get", "du", "export":
+            is_done, said = cluster.outcome(*command.split(), "/acme", "--timeout", 3)
+            say(command, said)
+            failed += [command] * (not is_done)
+        return bool(failed), f"`stat` works, and these failed: {failed}"
+
+
+main(scenario)
