@@ -1,5 +1,4 @@
-"""While the healer has shrunk a grid to 2 x 1, a change that adds a single point of failure must still need --force
-(P24).
+"""While the healer has shrunk a grid to 2 x 1, a change that adds a single point of failure must still need --force.
 
 Three hosts are in three zones, and an acceptor is down. The operator removes a replica of three, and a leader of two.
 Both are refused on the whole cluster. The acceptor then returns, and the grid grows. CONTROL=1 gives the orders

@@ -1,4 +1,4 @@
-"""`member drain` and the healer must not give one spare to two replicas of a shard, and then remove both (P24, P30).
+"""`member drain` and the healer must not give one spare to two replicas of a shard, and then remove both.
 
 Three zones have a replica each, and a fourth has a spare. A replica dies. While the healer's wait runs, the operator
 drains the machine of another. That command is held up after it has planned: here by SIGSTOP, and in life by an

@@ -5,7 +5,7 @@ Under a limit of 256 MiB the feed keeps 16 MiB. customer-331 notes a position, a
 nobody watches, then overwrites the data of one file 6,000 times.
 
 It demands that customer-331 can resume from its position: "a volume within its share loses nothing, however busy the
-others are" (P73). In the control the busy volume is customer-207, and is watched.
+others are". In the control the busy volume is customer-207, and is watched.
 """
 
 import os

@@ -5,7 +5,7 @@ partitions. That takes 10 ms. Then another tenant renames one file with 2 KiB of
 own volumes, about 600 times a second in all. That is 3% of the rate at which the log admits such entries, and none is
 refused.
 
-It demands that four such transactions succeed (P132). The control makes as many renames between two pairs of volumes.
+It demands that four such transactions succeed. The control makes as many renames between two pairs of volumes.
 DEFAULT=1 sets no memory limit, and has 48 steps in eight partitions beside 80 pairs.
 """
 
