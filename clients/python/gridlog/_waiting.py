@@ -11,6 +11,7 @@ import inspect
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar
 
 from google.protobuf.message import Message
@@ -86,6 +87,8 @@ class InLoop:
 
     def __init__(self, loop: asyncio.AbstractEventLoop):
         self.loop = loop
+        # For preparations alone. Large calls that wait for a dead shard may fill the loop's own pool.
+        self._threads = ThreadPoolExecutor()
         self._preparing: dict[Preparation, asyncio.Future[object]] = {}
         self._gathered: dict[Gateway, Gathered] = {}
         # The turns of the calls that count as in flight, and of those that wait.
@@ -179,7 +182,9 @@ class InLoop:
         """Tasks that need the same work share one run of it, which has the first one's deadline."""
         running = self._preparing.get(work)
         if not running or running.done():
-            running = self._preparing[work] = self.loop.run_in_executor(None, work, deadline)
+            running = self._preparing[work] = self.loop.run_in_executor(
+                self._threads, work, deadline
+            )
             # Otherwise asyncio would log a failure for which no task has waited long enough.
             running.add_done_callback(asyncio.Future.exception)
         await asyncio.wait([running], timeout=deadline - time.monotonic())

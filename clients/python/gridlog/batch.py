@@ -2,6 +2,8 @@
 
 import asyncio
 import inspect
+import math
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -25,6 +27,8 @@ class Batch:
     def __init__(self, operations: Operations):
         self._operations = operations
         self._planned: list[Planned] = []
+        # When a call of the present run last had an answer.
+        self._answered_at = -math.inf
 
     def __getattr__(self, name: str) -> Callable[..., None]:
         operation = getattr(Operations, name, None)
@@ -43,10 +47,10 @@ class Batch:
         """Returns each call's answer, in the order in which they were noted, and empties the batch.
 
         If any fail, it raises an `ExceptionGroup` once all have ended. With `return_errors`, each
-        exception takes its answer's place instead. Once a call has run out of time, those that have
-        not begun fail as `Unavailable`.
+        exception takes its answer's place instead. Once calls run out of time and none is answered,
+        those that have not begun fail as `Unavailable`.
         """
-        planned, self._planned = self._planned, []
+        planned, self._planned, self._answered_at = self._planned, [], -math.inf
         answers: list[Any] = [None] * len(planned)
 
         async def make_all() -> None:
@@ -60,14 +64,19 @@ class Batch:
 
     async def _make(self, calls: Iterator[tuple[int, Planned]], answers: list[Any]) -> None:
         for index, (operation, args, options) in calls:
+            began = time.monotonic()
             try:
                 answers[index] = await operation(self._operations, *args, **options)
             except Exception as error:  # noqa: BLE001 - the other calls' answers must not be lost.
                 error.add_note(f"in call {index} of the batch: {operation.__name__}")
                 answers[index] = error
-                if isinstance(error, PASSING):
-                    for later, _ in calls:
-                        answers[later] = errors.Unavailable(f"not sent, after: {error}")
+            now = time.monotonic()
+            if not isinstance(answers[index], PASSING):
+                self._answered_at = now
+            # An answer from shortly before it began counts too: it may have taken the last free worker.
+            elif now - self._answered_at > 2 * (now - began):
+                for later, _ in calls:
+                    answers[later] = errors.Unavailable(f"not sent, after: {answers[index]}")
 
 
 def _run_in_new_loop(main: Callable[[], Any]) -> None:

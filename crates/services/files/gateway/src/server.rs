@@ -167,7 +167,8 @@ impl Gateway {
             report(&health, ServingStatus::NotServing).await;
             stopping.send_replace(true);
             // A stream that its caller never closes must not keep the gateway from stopping.
-            sleep(LONGEST_CALL + TENDING).await;
+            sleep(LONGEST_CALL).await;
+            tokio::join!(sleep(TENDING), callers.close_sessions());
         };
         let served = tokio::select! {
             served = serving => served,
