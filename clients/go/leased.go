@@ -39,7 +39,8 @@ type leasedFile struct {
 func (f leasedFile) isInDoubt() bool { return f.clearedDoubts < f.doubts }
 
 func (f leasedFile) mayBeBelow(tree *pb.DeleteRequest) bool {
-	return f.hasStrayed || f.moves > 0 || strings.HasPrefix(f.path, tree.Path+"/")
+	// Without BreakLeases, the service refuses to end a lease that this misses.
+	return tree.BreakLeases || f.hasStrayed || f.moves > 0 || strings.HasPrefix(f.path, tree.Path+"/")
 }
 
 func (all *leased) add(l *Lease) {

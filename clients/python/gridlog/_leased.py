@@ -150,7 +150,12 @@ class Change:
     def _deletes_above(self, file: LeasedFile) -> list[pb.DeleteRequest]:
         if file.has_strayed or file.moves > 0:
             return self.removed_trees
-        return [it for it in self.removed_trees if file.path.startswith(f"{it.path}/")]
+        # Without `break_leases`, the service refuses to end a lease that this misses.
+        return [
+            it
+            for it in self.removed_trees
+            if it.break_leases or file.path.startswith(f"{it.path}/")
+        ]
 
     def end(self, failure: BaseException | None) -> None:
         is_in_doubt = failure is not None and not isinstance(failure, errors.NoEffect)

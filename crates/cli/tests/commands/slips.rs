@@ -24,6 +24,7 @@ fn a_path_that_ends_with_a_slash_names_only_a_directory() {
         "mv --replace /v/a/ /v/file",
         "mv --exchange /v/a /v/d/",
         "rm /v/file/",
+        "rm -r --break-leases /v/file/",
         "rm -rf /v/link/",
     ] {
         shell.fail(line, "[not_a_directory]");

@@ -22,7 +22,8 @@ pub async fn resolve<'a>(
         && let Op::Move { from: path, guard, .. }
         | Op::Exchange { from: path, guard, .. }
         | Op::Remove { path, guard }
-        | Op::RemoveAll { path, guard, .. } = &mut op
+        | Op::RemoveAll { path, guard, .. }
+        | Op::RemoveLeased { path, guard, .. } = &mut op
     {
         require_directory(path, guard, namespace).await?;
     }
