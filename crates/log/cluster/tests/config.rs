@@ -164,9 +164,9 @@ fn each_frontends_host_gets_one_sidecar_and_nothing_else() {
 
 #[test]
 fn a_host_may_have_roles_and_no_zone() {
-    let hosts = hosts::parse("web1 sidecar\ndb1 leader,proxy\ndb2 east").unwrap();
+    let hosts = hosts::parse("web1 sidecar\ndb1 leader,proxy\ndb2\nweb2 east sidecar").unwrap();
     let read: Vec<_> = hosts.iter().map(|host| (&*host.zone, host.roles.len())).collect();
-    assert_eq!(read, [("", 1), ("", 2), ("east", 0)]);
+    assert_eq!(read, [("", 1), ("", 2), ("", 0), ("east", 1)]);
     assert!(hosts::parse("db1 leader,cook").unwrap_err().contains("not a role"));
 }
 
@@ -319,7 +319,7 @@ fn putting_every_copy_of_a_write_in_one_zone_or_on_one_host_counts_as_weakening(
     // Each step is a new risk, though the cluster runs the earlier ones.
     for domain in [Domain::Zone, Domain::Host] {
         for (nodes, copies) in
-            [(acceptors, Copies::WriteQuorum), (replicas, Copies::Shard(ShardId(0)))]
+            [(acceptors, Copies::WriteQuorum(0)), (replicas, Copies::Shard(ShardId(0)))]
         {
             let before = membership.clone();
             join(&mut membership, nodes, domain);
@@ -370,7 +370,9 @@ fn only_a_risk_that_is_new_counts_as_weakening() {
 
     let one_leader = Layout { leaders: Some(1), ..usual() };
     assert!(matches!(between(&usual(), &one_leader), Some(Weakening::ServiceAtRisk { .. })));
-    assert_eq!(between(&one_leader, &Layout { proxies: Some(1), ..one_leader.clone() }), None);
+    assert_eq!(between(&one_leader, &Layout { proxies: Some(3), ..one_leader.clone() }), None);
+    let one_proxy_too = Layout { proxies: Some(1), ..one_leader.clone() };
+    assert!(matches!(between(&one_leader, &one_proxy_too), Some(Weakening::ServiceAtRisk { .. })));
     assert!(matches!(between(&one_leader, &grid("1x1")), Some(Weakening::DataAtRisk { .. })));
 }
 

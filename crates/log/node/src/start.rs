@@ -137,6 +137,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     cx.readdressing = readdressing;
     let mut host = Host::new(cx, recovered);
     host.saved_places = places.clone();
+    host.host_id = crate::host_id::find(endpoint.local_address()?);
     host.cx.audit_trail.labels = Some(S::PARTS.labels);
     let auditor = crate::auditor::Auditor::start(&options.data, &mut host.cx);
 

@@ -237,7 +237,7 @@ impl<S: StateMachine> Lane<S> {
         if width == 0 {
             return Err(Refusal::Invalid);
         }
-        let account = || (S::PARTS.costs.account_of)(partition, command.bytes);
+        let account = || S::PARTS.costs.account_in(self.global.format(), partition, command.bytes);
         let accounts = (account, || (S::PARTS.costs.second_account_of)(command.bytes));
         let at = self.global.moment(holder, partition, accounts, position, width);
         let floor = self.global.sessions.judge_for::<S>(command, home, at.log_ms)?;

@@ -10,6 +10,7 @@ mod full_log;
 mod healer;
 mod holes;
 mod office;
+mod places;
 mod reach;
 mod relay;
 mod term;
@@ -27,6 +28,7 @@ use self::change::{Asker, Change, Copied, Step};
 use self::healer::Healer;
 use self::holes::SlowBallots;
 use self::office::{Election, Motive};
+use self::places::Places;
 use self::reach::Reaches;
 pub(crate) use self::term::WINDOW_SLOTS;
 use self::term::{Ask, Term};
@@ -34,9 +36,10 @@ use self::trim::Checkpoints;
 use self::watch::{Delays, Watch};
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::disk_history::DiskHistory;
+use crate::grid::Standing;
 use crate::peers::{DOWN, Pool};
 use crate::wire::frontend::Response;
-use crate::wire::message::{Message, Progress, ToLeader, ToProxy, ToReplica};
+use crate::wire::message::{Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::{LeaderStatus, Status};
 use crate::{Ballot, ConnId, Context, Membership, NodeId, Note, Role, Slot, Tag, Time, timeouts};
 
@@ -82,6 +85,7 @@ pub(crate) struct Leader {
     next_heartbeat: Time,
     change: Option<Change>,
     healer: Healer,
+    places: Places,
     draining: bool,
 }
 
@@ -109,11 +113,12 @@ impl Leader {
             acceptors: all_acceptors(cx),
             active_proxies: ActiveProxies::default(),
             watch: Watch::new(cx),
-            checkpoints: Checkpoints::default(),
+            checkpoints: Checkpoints::new(&cx.membership),
             next_trim: cx.now,
             next_heartbeat: cx.now,
             change: None,
             healer: Healer::default(),
+            places: Places::default(),
             draining: false,
         }
     }
@@ -127,7 +132,13 @@ impl Leader {
             }
             ToLeader::Need { slot } => self.on_need(from, slot, cx),
             ToLeader::Checkpointed { durable, dispute } => {
-                self.checkpoints.on_report(from, durable, dispute, self.progress.trimmed, cx);
+                self.checkpoints.on_report(from, durable, dispute, self.progress, cx);
+            }
+            // A spare hears of no trimming, so the votes from its time in a seat would stay for good.
+            ToLeader::DiskFull if cx.membership.grid.column_of(from).is_none() => {
+                if self.term.is_some() {
+                    cx.send(from, Message::Acceptor(ToAcceptor::Progress(self.progress)));
+                }
             }
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
             ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit, disks } => {
@@ -152,6 +163,9 @@ impl Leader {
             }
             ToLeader::Report { ticket, report, history, roster } => {
                 self.disk_history.merge(&history);
+                if report.standing == Standing::Voter {
+                    self.on_voter_heard(from);
+                }
                 self.on_report(from, ticket, *report, &roster, cx);
             }
             ToLeader::Promise { ballot, incarnation } => {
@@ -169,8 +183,10 @@ impl Leader {
                     campaign.on_believed(from, ballot, cx);
                 }
             }
+            ToLeader::RunsOn(machine) => self.on_runs_on(from, machine, cx),
             ToLeader::Present(word) => self.healer.roll.on_answer(from, word),
             ToLeader::Enrolled { ballot } => {
+                self.on_voter_heard(from);
                 self.term.iter_mut().for_each(|term| term.on_enrolled(from, ballot, cx));
             }
         }
@@ -250,12 +266,13 @@ impl Leader {
         };
         let holds_shard = |node| self.checkpoints.keeps_up(node, next, cx);
         let wins_dispute = |node| self.checkpoints.wins_dispute(node, next, cx);
-        let is_settled = |node| self.checkpoints.durable(node, cx) >= Some(cx.membership.since);
+        let is_settled = |node| self.checkpoints.is_settled(node, cx);
         let health = vet::Health {
             is_up: &is_up,
             holds_shard: &holds_shard,
             wins_dispute: &wins_dispute,
             is_settled: &is_settled,
+            has_diverged: &|node| self.checkpoints.has_diverged(node),
         };
         vet::vet(&cx.membership, next, &health)
     }
@@ -271,6 +288,8 @@ impl Leader {
             change.on_membership(cx);
         }
         self.healer.on_membership(&cx.membership);
+        self.checkpoints.on_membership(&cx.membership);
+        self.places = Places::default();
         let was_in_office = self.is_in_office();
         (self.term, self.election, self.proxies) = (None, None, all_proxies(cx));
         self.chosen.clear();
@@ -306,6 +325,7 @@ impl Leader {
             self.lead_full_log(cx);
             self.active_proxies.poll(&self.proxies, &self.reaches, cx);
         }
+        self.correct_places(cx);
         self.heal(cx);
         self.poll_change(cx);
         self.give_out_slots(cx);

@@ -96,3 +96,68 @@ fn the_healer_does_not_decide_a_dispute() {
         assert!(c.host("l1").cx.membership.nodes.contains_key(&old), "at {offset_ms} ms");
     }
 }
+
+#[test]
+fn more_copies_than_the_write_quorum_are_waited_for() {
+    let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    ["r1", "r2", "r3"].into_iter().for_each(|replica| c.save_at_once(replica));
+    c.run_ms(2000);
+    c.reconfigure(|next| next.copies = Some(3)).unwrap();
+    let durable = c.checkpoint("r3");
+    c.crash("r3");
+    c.commit("x");
+    c.run_ms(25_000);
+    assert!(c.acceptor("a1").trimmed <= durable);
+}
+
+#[test]
+fn the_healer_removes_a_replica_only_once_its_successor_has_saved_the_shard() {
+    let mut c = Cluster::new(Shape { replicas: 4, ..MAJORITY });
+    let (old, new) = (c.id("r1"), c.id("r4"));
+    ["r1", "r2", "r3"].into_iter().for_each(|replica| c.save_at_once(replica));
+    c.reconfigure(|next| {
+        next.healing.delays = Some(HealingDelays::DEFAULT);
+        next.healing.successors.insert(old, new);
+    })
+    .unwrap();
+    c.run_ms(20_000);
+    assert!(c.host("l1").cx.membership.nodes.contains_key(&old));
+    c.save_at_once("r4");
+    c.run_ms(10_000);
+    assert!(!c.host("l1").cx.membership.nodes.contains_key(&old));
+}
+
+#[test]
+fn an_acceptor_that_votes_again_during_the_last_roll_call_keeps_its_seat() {
+    for away_ms in (9000..12_500).step_by(250) {
+        let mut c = Cluster::new(MAJORITY);
+        c.reconfigure(|next| next.healing.delays = Some(HealingDelays::DEFAULT)).unwrap();
+        c.run_ms(3000);
+        c.crash("a3");
+        c.run_ms(away_ms);
+        c.start("a3");
+        let is_shrunk = |c: &mut Cluster| c.host("l1").cx.membership.is_shrunk();
+        c.run_until("it votes or is unseated", |c| is_shrunk(c) || c.is_voter("a3"));
+        // An entry that has been proposed by now cannot be withdrawn, and is soon chosen.
+        c.run_ms(20);
+        let (was_shrunk, epoch) = (is_shrunk(&mut c), c.host("l1").cx.membership.epoch);
+        c.run_ms(3000);
+        assert!(was_shrunk || c.host("l1").cx.membership.epoch == epoch, "after {away_ms} ms");
+    }
+}
+
+#[test]
+fn a_move_off_a_shard_with_an_outvoted_replica_is_neither_begun_nor_finished() {
+    let mut c = Cluster::new(Shape { shards: 2, replicas: 3, ..MAJORITY });
+    ["r1", "r2", "r3"].into_iter().for_each(|replica| c.save_at_once(replica));
+    let begin = |next: &mut Membership| next.placement.target = Some(Placement::even(1).map);
+    c.reconfigure(begin).unwrap();
+    c.host("r4").on_replica(Event::Verdict(Verdict::Outvoted(Slot(1))));
+    c.run_ms(2000);
+    let finished = c.reconfigure(|next| next.placement = next.placement.finished());
+    assert!(finished.unwrap_err().starts_with("r4 differs"));
+    c.reconfigure(|next| next.placement.target = None).unwrap();
+    c.crash("r4");
+    c.run_ms(5000);
+    assert!(c.reconfigure(begin).unwrap_err().starts_with("r4 differs"));
+}
