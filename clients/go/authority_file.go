@@ -27,8 +27,8 @@ func readAuthorityFile(path string) (authorityFile, error) {
 
 // roots fails if there is no certificate, or if one is damaged or cut short.
 func (f authorityFile) roots() (*x509.CertPool, error) {
-	const begin = "-----BEGIN CERTIFICATE-----"
-	pool, blocks := x509.NewCertPool(), strings.Split(string(f), begin)[1:]
+	const begin = "\n-----BEGIN CERTIFICATE-----"
+	pool, blocks := x509.NewCertPool(), strings.Split("\n"+string(f), begin)[1:]
 	isDamaged := func(block string) bool { return !pool.AppendCertsFromPEM([]byte(begin + block)) }
 	if len(blocks) == 0 || slices.ContainsFunc(blocks, isDamaged) {
 		return nil, errors.New("it holds no certificate, or a damaged one")

@@ -2,12 +2,17 @@ package gridlog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
 
 	"gridlog/pb"
 )
+
+// A recursive delete that a lease has stopped goes again with all of its client's tokens. One that is
+// being granted may arrive only after the first repeat.
+const mostRepeats = 3
 
 // leased holds a client's leases, from before each is asked for, and tells them of the client's own
 // deletes and renames.
@@ -70,13 +75,36 @@ func (all *leased) forget(l *Lease) {
 // changing makes a write that deletes or renames. It ends by renewing each lease whose file may have
 // been deleted.
 func (c *Client) changing(ctx context.Context, it *change, send func() error) error {
-	c.leased.begin(it)
-	err := send()
-	c.leased.end(it, err)
+	var err error
+	for repeats := 0; repeats == 0 || repeats <= mostRepeats && c.leased.beginAgain(it, err); repeats++ {
+		c.leased.begin(it)
+		err = send()
+		c.leased.end(it, err)
+	}
 	if err == nil && len(it.removing) > 0 {
 		c.clearDoubts(ctx, it.removing...)
 	}
 	return err
+}
+
+// beginAgain prepares another write, if one of these leases may have been in the way of the last.
+func (all *leased) beginAgain(c *change, err error) bool {
+	if !errors.Is(err, ErrLeaseHeld) {
+		return false
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for l := range all.leases {
+		lacksIt := func(q *pb.DeleteRequest) bool { return !slices.Contains(q.LeaseTokens, l.Token) }
+		if slices.ContainsFunc(c.removedTrees, lacksIt) {
+			c.distrustsPaths, c.removing, c.moving = true, nil, nil
+			for _, q := range c.removedTrees {
+				q.LeaseTokens = nil
+			}
+			return true
+		}
+	}
+	return false
 }
 
 func (all *leased) begin(c *change) {
@@ -137,6 +165,9 @@ type change struct {
 	removedTrees  []*pb.DeleteRequest
 	moves         []move
 
+	// distrustsPaths is set once the service has found a lease below a tree that the paths did not show there.
+	distrustsPaths bool
+
 	removing []*Lease
 	moving   []movingLease
 }
@@ -179,7 +210,7 @@ func (c *change) withRename(q *pb.RenameRequest) *change {
 
 func (c *change) consider(l *Lease) {
 	f := &l.file
-	if slices.Contains(c.removedTokens, l.Token) || slices.ContainsFunc(c.removedTrees, f.mayBeBelow) {
+	if c.distrustsPaths || slices.Contains(c.removedTokens, l.Token) || slices.ContainsFunc(c.removedTrees, f.mayBeBelow) {
 		f.removals++
 		c.removing = append(c.removing, l)
 	}
@@ -197,7 +228,7 @@ func (c *change) consider(l *Lease) {
 func (c *change) addLeaseTokens() {
 	for _, q := range c.removedTrees {
 		for _, l := range c.removing {
-			if l.Token != 0 && l.file.mayBeBelow(q) {
+			if l.Token != 0 && (c.distrustsPaths || l.file.mayBeBelow(q)) {
 				q.LeaseTokens = append(q.LeaseTokens, l.Token)
 			}
 		}

@@ -124,8 +124,7 @@ func (r *revokedNames) check(state tls.ConnectionState) error {
 	return nil
 }
 
-// reverifying gives each connection the present roots, and closes it once it no longer passes the
-// VerifyConnection that it passed at its start.
+// reverifying gives each connection the present roots, and closes it once it would no longer be accepted.
 type reverifying struct {
 	credentials.TransportCredentials
 	config *tls.Config
@@ -143,13 +142,13 @@ func (r reverifying) ClientHandshake(ctx context.Context, authority string, raw 
 	config := r.config.Clone()
 	config.RootCAs = renewed(config.RootCAs)
 	conn, info, err := credentials.NewTLS(config).ClientHandshake(ctx, authority, raw)
-	if err != nil || config.VerifyConnection == nil {
+	if err != nil {
 		return conn, info, err
 	}
 	open, end := context.WithCancel(context.Background())
 	go func() {
 		for sleep(open, verifyingPeriod) {
-			if config.VerifyConnection(info.(credentials.TLSInfo).State) != nil {
+			if r.verifyAgain(info.(credentials.TLSInfo).State) != nil {
 				// Closing conn would first wait to say goodbye to a peer that need not listen.
 				raw.Close()
 				return
@@ -157,6 +156,22 @@ func (r reverifying) ClientHandshake(ctx context.Context, authority string, raw 
 		}
 	}()
 	return endingConn{conn, end}, info, nil
+}
+
+func (r reverifying) verifyAgain(state tls.ConnectionState) error {
+	if roots := renewed(r.config.RootCAs); !r.config.InsecureSkipVerify && roots != r.config.RootCAs {
+		options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
+		for _, it := range state.PeerCertificates[1:] {
+			options.Intermediates.AddCert(it)
+		}
+		if _, err := state.PeerCertificates[0].Verify(options); err != nil {
+			return err
+		}
+	}
+	if r.config.VerifyConnection == nil {
+		return nil
+	}
+	return r.config.VerifyConnection(state)
 }
 
 // An endingConn calls end when it is closed.

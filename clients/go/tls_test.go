@@ -156,3 +156,21 @@ func TestCertificateFilesThatAreCutShortAreIgnored(t *testing.T) {
 	check(t, os.Truncate(identity, 100))
 	must(c.clientWith(gridlog.Config{Gateways: c.addresses, TLS: security, Timeout: long}).Stat(t.Context(), "/acme"))(t)
 }
+
+func TestAnAuthorityThatIsCommentedOutLosesItsOpenConnections(t *testing.T) {
+	c, other := start(t), start(t)
+	own := t.TempDir()
+	check(t, os.CopyFS(own, os.DirFS(filepath.Join(c.dir, "certs"))))
+	authority := filepath.Join(own, "ca.pem")
+	security := must(gridlog.LoadTLS(authority, filepath.Join(own, "shop.pem")))(t)
+	files := c.clientWith(gridlog.Config{Gateways: c.addresses, TLS: security, Timeout: time.Second})
+	eventually(t, func() bool { return failure(files.Stat(t.Context(), "/acme")) == nil })
+
+	commented := "# " + strings.ReplaceAll(string(must(os.ReadFile(authority))(t)), "\n", "\n# ") + "\n"
+	replacement := must(os.ReadFile(filepath.Join(other.dir, "certs", "ca.pem")))(t)
+	check(t, os.WriteFile(authority, append([]byte(commented), replacement...), 0o600))
+	eventually(t, func() bool {
+		err := failure(files.Stat(t.Context(), "/acme"))
+		return err != nil && strings.Contains(err.Error(), "unknown authority")
+	})
+}

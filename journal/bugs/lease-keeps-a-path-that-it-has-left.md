@@ -14,8 +14,7 @@ it returns, so the service says which are gone.
 Doubting every lease at each recursive delete would be simpler. But one thread's delete would then make `held` false for the unrelated work of all the
 others, and cost a renewal for each.
 
-A client learns of another's rename only at its next renewal. Until then, its delete of the new directory lacks that lease's token, and format 5
-refuses it as `lease_held`. Under format 4 the delete runs, and the lease is called held until that renewal. A delete with `break_leases` doubts every lease.
+That left a gap until the next renewal: see [lease-outlives-its-own-clients-delete](lease-outlives-its-own-clients-delete.md).
 
 **Test.** Five cases in `clients/cases/calls.json`.
 

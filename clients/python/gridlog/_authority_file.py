@@ -4,7 +4,7 @@ import codecs
 import re
 import ssl
 
-CERTIFICATE = re.compile(r"-----BEGIN CERTIFICATE-----[^-]*(?:-----END CERTIFICATE-----)?")
+CERTIFICATE = re.compile(r"(?m)^-----BEGIN CERTIFICATE-----[^-]*(?:-----END CERTIFICATE-----)?")
 
 
 def decode(saved: bytes) -> str:

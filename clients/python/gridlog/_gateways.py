@@ -47,7 +47,7 @@ LOG_HEADER = "gridlog-log"
 # other fields that it does not know, so it must be sent nothing.
 HEALTH_CHECK = health_pb2.HealthCheckRequest(service="gridlog.v1.Streams")
 TOO_OLD = "is older than release 0.2.0, and would ignore guards and data: upgrade it"
-NEWLY_REVOKED = "a name has just been revoked, and may be this gateway's"
+NEWLY_REVOKED = "a name has just been revoked or an authority changed, and may be this gateway's"
 RESPONSE_TYPES = {
     method.name: GetMessageClass(method.output_type)
     for module in [namespace_pb2, streams_pb2]
@@ -200,8 +200,8 @@ class Gateway:
         return Link(channel, Stub(channel), roots, [], threading.Lock(), time.monotonic())
 
     def may_be_revoked(self, link: Link) -> bool:
-        """Whether ca.pem revokes a name that `link` does not keep out."""
-        return bool(link.roots) and link.roots.rules.revoked != self._trust.rules().revoked
+        """Whether ca.pem has other revoked names or authorities than `link` was made with."""
+        return bool(link.roots) and link.roots.rules != self._trust.rules()
 
     def checked_link(self) -> Link | None:
         """The link to call it on, unless a check is due."""

@@ -8,9 +8,9 @@ import math
 import threading
 import time
 import weakref
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from . import errors
 from ._process import Process, this_process
@@ -19,6 +19,9 @@ from .v1 import namespace_pb2 as pb
 
 # What a renewal or a release gets if the leased file is not at its path.
 NOT_THERE = (errors.NotFound, errors.NotADirectory, errors.IsADirectory, errors.LeaseLost)
+# A recursive delete that a lease has stopped goes again with all of its client's tokens. One that is
+# being granted may arrive only after the first repeat.
+MOST_REPEATS = 3
 
 
 class Deadline(threading.Event):
@@ -127,6 +130,8 @@ class Change:
                 self.moves.append(Move(rename.to, rename.path, rename.to_token))
             elif rename.to_token:
                 self.removed_tokens.append(rename.to_token)
+        # Set once the service has found a lease below a tree that the paths did not show there.
+        self.distrusts_paths = False
         self.removing: list[LeasedFile] = []
         self.moving: list[tuple[LeasedFile, Move]] = []
 
@@ -147,8 +152,13 @@ class Change:
             for delete in self._deletes_above(file):
                 delete.lease_tokens.append(file.token)
 
+    def begin_again(self) -> None:
+        self.distrusts_paths, self.removing, self.moving = True, [], []
+        for delete in self.removed_trees:
+            delete.ClearField("lease_tokens")
+
     def _deletes_above(self, file: LeasedFile) -> list[pb.DeleteRequest]:
-        if file.has_strayed or file.moves > 0:
+        if self.distrusts_paths or file.has_strayed or file.moves > 0:
             return self.removed_trees
         # Without `break_leases`, the service refuses to end a lease that this misses.
         return [
@@ -203,8 +213,23 @@ class LeasedFiles:
         with self._lock:
             self._files.discard(file)
 
+    async def make(self, change: Change, send: Callable[[], Awaitable[Any]], write: Send) -> Any:
+        """`send` makes the change's write. It goes again if one of these leases may be in its way."""
+        for _ in range(MOST_REPEATS):
+            try:
+                async with self._changing(change, write):
+                    return await send()
+            except errors.LeaseHeld:
+                with self._lock:
+                    tokens = {file.token for file in self._files}
+                if all(tokens <= set(it.lease_tokens) for it in change.removed_trees):
+                    raise
+            change.begin_again()
+        async with self._changing(change, write):
+            return await send()
+
     @contextlib.asynccontextmanager
-    async def changing(self, change: Change, write: Send) -> AsyncIterator[None]:
+    async def _changing(self, change: Change, write: Send) -> AsyncIterator[None]:
         """Surrounds the write. It ends by renewing each lease whose file may have been deleted."""
         with self._lock:
             self._changes.add(change)

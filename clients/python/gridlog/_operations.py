@@ -1,6 +1,8 @@
 """The operations that make one call each. `Client`, `AsyncClient` and `Batch` all have them."""
 
+import inspect
 from collections.abc import Iterable, Sequence
+from functools import partial
 from typing import Unpack
 
 from ._attributes import Attributes, known, removed_xattrs
@@ -107,8 +109,8 @@ class Operations:
             if_version=if_version,
             token=token,
         )
-        async with self._leased.own().changing(Change([request], []), self._write):
-            await self._write("Delete", request)
+        send = partial(self._write, "Delete", request)
+        await self._leased.own().make(Change([request], []), send, self._write)
 
     async def rename(
         self,
@@ -138,8 +140,8 @@ class Operations:
             to_if_version=to_if_version,
             to_token=to_token,
         )
-        async with self._leased.own().changing(Change([], [request]), self._write):
-            return (await self._write("Rename", request)).version
+        send = partial(self._write, "Rename", request)
+        return (await self._leased.own().make(Change([], [request]), send, self._write)).version
 
     async def commit(self, txn: Txn) -> Sequence[pb.TxnResult]:
         """Carries out all the steps at one position, and returns the result of each.
@@ -148,8 +150,11 @@ class Operations:
         """
         request = build(pb.TxnRequest, ops=txn.ops)
         change = Change((op.delete for op in request.ops), (op.rename for op in request.ops))
-        async with self._leased.own().changing(change, self._write):
+
+        async def send() -> Sequence[pb.TxnResult]:
             return results_of(await self._write("Txn", request))
+
+        return await self._leased.own().make(change, send, self._write)
 
     async def import_entries(
         self, volume: str, entries: Iterable[pb.NewEntry]
@@ -240,3 +245,9 @@ class Operations:
             return page.entries, page.more
 
         return AsyncItems(fetch)
+
+
+def require_finished(erasing: object) -> None:
+    """Takes what a collector's `erase` has returned, before its page is forgotten."""
+    if inspect.isawaitable(erasing) or inspect.isgenerator(erasing) or inspect.isasyncgen(erasing):
+        raise TypeError("`erase` has returned a coroutine or a generator, which has not run")

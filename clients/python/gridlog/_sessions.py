@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import time
+import weakref
 from collections.abc import Awaitable
 from dataclasses import dataclass, field
 from typing import Any
@@ -49,6 +50,10 @@ class Numbering:
     """What one process numbers its writes with."""
 
     current: Session | None = None
+    # With those that have been replaced, while a write still has them. It is guarded by `lock`.
+    in_use: weakref.WeakValueDictionary[int, Session] = field(
+        default_factory=weakref.WeakValueDictionary
+    )
     # The sessions in which a write was given up that may still run, by ID.
     unsettled: dict[int, Session] = field(default_factory=dict)
     lock: threading.Lock = field(default_factory=threading.Lock)
@@ -150,13 +155,22 @@ class Sessions:
     async def settle(self, waiting: Waiting, deadline: float) -> None:
         """Closes each unsettled session, after its other writes, which that would leave in doubt."""
         own = self._own()
+
+        async def wait_for_writes(session: Session, last: int) -> None:
+            while session.floor <= last:
+                if time.monotonic() >= deadline:
+                    raise errors.Unavailable("other writes have not ended in time")
+                await waiting.sleep(SHORTEST_PAUSE)
+
+        # A task that has been cancelled may not have heard of that yet.
+        with own.lock:
+            begun = [(session, session.last) for session in own.in_use.values()]
+        for session, last in begun:
+            await wait_for_writes(session, last)
         for session in list(own.unsettled.values()):
             with own.lock:
                 session.idle = 0
-            while session.unfinished:
-                if time.monotonic() >= deadline:
-                    raise errors.Unavailable("other writes of the session have not ended in time")
-                await waiting.sleep(SHORTEST_PAUSE)
+            await wait_for_writes(session, session.last)
             request = pb.CloseSessionRequest(client=session.client)
             await self._gateways.call_with(waiting, "CloseSession", request, deadline)
             own.unsettled.pop(session.client, None)
@@ -202,5 +216,6 @@ class Sessions:
                 new = self._gateways.call("OpenSession", request, deadline)
                 with own.lock:
                     own.current = Session(new.client, new.idle_ms / 1000, began)
+                    own.in_use[new.client] = own.current
         finally:
             own.opening.release()

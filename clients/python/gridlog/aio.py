@@ -6,7 +6,8 @@ import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Self
 
-from ._operations import Operations
+from . import errors
+from ._operations import Operations, require_finished
 from ._snapshots import with_snapshots
 from ._tls import Tls
 from .client import Client
@@ -33,6 +34,8 @@ class AsyncClient(Operations):
     ):
         self.blocking = it = Client(gateways, tls=tls, timeout=timeout, cluster=cluster)
         super().__init__(it._read_in_loop, it._write_in_loop, it._leased)
+        # The calls of `lease` whose threads are still at work, perhaps after a cancellation.
+        self._taking: set[asyncio.Task[Lease]] = set()
 
     async def close(self) -> None:
         await asyncio.to_thread(self.blocking.close)
@@ -53,7 +56,10 @@ class AsyncClient(Operations):
     async def settle(self) -> None:
         """As `Client.settle`."""
         it = self.blocking
-        await it._sessions.settle(it._waiting_in_loop(), time.monotonic() + it.timeout)
+        deadline = time.monotonic() + it.timeout
+        if self._taking and (await asyncio.wait(self._taking, timeout=it.timeout))[1]:
+            raise errors.Unavailable("a lease is still being asked for")
+        await it._sessions.settle(it._waiting_in_loop(), deadline)
 
     def list(
         self, path: str, *, after: str | None = None, full: bool = False
@@ -72,7 +78,8 @@ class AsyncClient(Operations):
         after = None
         while (page := await self.dead_page(volume, min_age_s=min_age_s, after=after)).entries:
             if inspect.isawaitable(erasing := erase(page.entries)):
-                await erasing
+                erasing = await erasing
+            require_finished(erasing)
             await self.forget(volume, page.receipt)
             after = page.receipt
 
@@ -91,6 +98,8 @@ class AsyncClient(Operations):
     async def lease(self, path: str, ttl: float, *, if_id: int | None = None) -> Lease:
         """As `Client.lease`. To release it without blocking, use `async with await files.lease()`."""
         taking = asyncio.create_task(asyncio.to_thread(self.blocking.lease, path, ttl, if_id=if_id))
+        self._taking.add(taking)
+        taking.add_done_callback(self._taking.discard)
         try:
             return await asyncio.shield(taking)
         except asyncio.CancelledError:

@@ -1,7 +1,6 @@
 """The client whose calls block."""
 
 import asyncio
-import inspect
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any, Self
@@ -10,7 +9,7 @@ from google.protobuf.message import Message
 
 from ._failover import Gateways
 from ._leased import LeasedByProcess
-from ._operations import Operations
+from ._operations import Operations, require_finished
 from ._pages import Items
 from ._sessions import Sessions
 from ._tls import Tls
@@ -56,8 +55,8 @@ class Client:
     def settle(self) -> None:
         """Once this has returned, no write that had failed or been cancelled before it can still run.
 
-        So a read then shows whether it did. It sends nothing unless a write is in doubt, and leaves
-        other writes in flight alone.
+        So a read then shows whether it did. It first waits for the writes in flight, and sends nothing
+        unless one is in doubt.
         """
         finish(self._sessions.settle(BLOCKING, time.monotonic() + self.timeout))
 
@@ -108,8 +107,7 @@ class Client:
         """
         after = None
         while (page := self.dead_page(volume, min_age_s=min_age_s, after=after)).entries:
-            if inspect.isawaitable(erase(page.entries)):
-                raise TypeError("`erase` has not finished: give it to `AsyncClient.collect`")
+            require_finished(erase(page.entries))
             self.forget(volume, page.receipt)
             after = page.receipt
 

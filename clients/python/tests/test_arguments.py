@@ -75,5 +75,6 @@ def test_a_page_of_dead_files_is_forgotten_only_after_a_coroutine_has_erased_it(
         blocking.delete("/acme/f")
         eventually(lambda: blocking.dead_page("/acme").entries)
         pytest.raises(TypeError, blocking.collect, "/acme", erase, min_age_s=0)
+        pytest.raises(TypeError, blocking.collect, "/acme", lambda page: (yield), min_age_s=0)
         asyncio.run(files.collect("/acme", erase, min_age_s=0))
         assert erased == [file] and not blocking.dead_page("/acme").entries

@@ -71,3 +71,19 @@ def test_a_list_and_a_watch_go_on_after_a_cancelled_wait(cluster):
             assert [it.name async for it in entries] == ["file"]
 
     asyncio.run(main())
+
+
+def test_settling_covers_a_cancellation_that_has_yet_to_be_delivered(cluster):
+    async def main():
+        async with async_client(cluster, cluster.addresses) as files:
+            await files.create(FILE)
+            session = files.blocking._sessions._own().current
+            for call in files.set_attr(FILE, size=1), files.lease(FILE, LONG):
+                task = asyncio.create_task(call)
+                await asyncio.sleep(0)
+                task.cancel()
+                await files.settle()
+                assert not session.takes_more()
+            assert (await files.stat(FILE)).HasField("lease")
+
+    asyncio.run(main())

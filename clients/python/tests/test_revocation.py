@@ -2,12 +2,13 @@
 
 import shutil
 import socket
+import textwrap
 import threading
 import time
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
-from conftest import LONG, eventually
+from conftest import LONG, Cluster, eventually
 
 import gridlog
 from gridlog import errors
@@ -131,3 +132,20 @@ def test_files_that_are_cut_short_are_ignored(cluster, own, revoked):
         gateway._trust._read_at -= LONG
         gateway._dial()
         eventually(lambda: outcome(files) == "served")
+
+
+def test_an_authority_that_is_commented_out_loses_its_watches(cluster, own):
+    other = Cluster(cluster.folder / "other")
+    other.spawn("up", "--tls", "--plain", "--dir", other.folder)
+    other.stop()
+    with client(own, cluster.addresses[0]) as files:
+        files.timeout = LONG
+        watch = files.watch("/acme")
+        files.mkdir("/acme/before")
+        changes = iter(watch)
+        assert next(changes)
+        commented = textwrap.indent((own / "ca.pem").read_text(), "# ")
+        (own / "ca.pem").write_text(commented + (other.folder / "certs/ca.pem").read_text())
+        files.timeout = watch._timeout = 1
+        eventually(lambda: outcome(files) != "served")
+        pytest.raises(errors.Unavailable, ThreadPoolExecutor().submit(next, changes).result, LONG)

@@ -2,6 +2,8 @@
 
 use std::fs::File;
 
+use serde_json::json;
+
 use crate::harness::Shell;
 
 fn shell_with(lines: &[&str]) -> Shell {
@@ -29,6 +31,7 @@ fn a_path_that_ends_with_a_slash_names_only_a_directory() {
     ] {
         shell.fail(line, "[not_a_directory]");
     }
+    assert!(!shell.command("txn").arg("mv --exchange /v/a /v/d/").status().unwrap().success());
     assert_eq!(shell.run("find /v"), before);
     for line in
         ["mv /v/a /v/d/", "mv --replace /v/d/ /v/e/", "mkdir /v/f/", "mv --exchange /v/e/ /v/f/"]
@@ -68,4 +71,15 @@ fn find_demands_every_condition() {
         assert_eq!(shell.run(&format!("find /v {conditions}")), found);
     }
     shell.fail("find /v -print0 -name old*", "put -print0 last");
+}
+
+#[test]
+fn a_null_is_not_taken_for_a_default_that_destroys() {
+    let shell = shell_with(&["mkdir /v", "collect on /v", "create /v/a", "create /v/b"]);
+    let mut pipe = shell.pipe("");
+    pipe.ok(json!({"op": "collect_list", "path": "/v"}));
+    pipe.refused(json!({"op": "collect_list", "path": "/v", "min_age_s": null}), "invalid");
+    let swap =
+        json!({"op": "rename", "from": "/v/a", "to": "/v/b", "replace": true, "exchange": null});
+    pipe.refused(swap, "invalid");
 }

@@ -74,11 +74,10 @@ fn add_step(words: &[String], txn: &mut Txn) -> anyhow::Result<()> {
             txn.push(Op::Check { path: &target.path, guard: guard.into(), is_absent });
         }
         Step::Write(command) => {
-            if matches!(&*command, Command::Mv { to, exchange: false, .. } if to.ends_with('/')) {
+            if matches!(&*command, Command::Mv { to, .. } if to.ends_with('/')) {
                 bail!("give the whole new path, without a slash at its end");
             }
-            if let Command::Mv { from: path, exchange: false, .. } | Command::Rm { path, .. } =
-                &*command
+            if let Command::Mv { from: path, .. } | Command::Rm { path, .. } = &*command
                 && path.ends_with('/')
             {
                 bail!("a step cannot check that it names a directory: leave out the last slash");

@@ -172,6 +172,8 @@ struct Attributes {
 const SEE_HELP: &str = "; see `gridlog pipe --help`";
 const SETTING_OPS: [&str; 4] = ["mkdir", "create", "symlink", "set_attr"];
 const FOLLOWING_OPS: [&str; 3] = ["set_attr", "lease_renew", "lease_release"];
+/// A null is often a setting that is missing, and the defaults of these can destroy something.
+const NEVER_NULL: [&str; 4] = ["min_age_s", "exchange", "absent", "overwrites"];
 const ATTRIBUTES: [&str; 5] = ["mode", "owner", "group", "mtime_ms", "xattrs"];
 
 impl Line {
@@ -202,6 +204,9 @@ impl Line {
         let Some(op) = fields.get("op").and_then(Value::as_str) else {
             return Err("name an operation in `op`; see `gridlog pipe --help`".into());
         };
+        if let Some(name) = NEVER_NULL.iter().find(|&&it| fields.get(it) == Some(&Value::Null)) {
+            return Err(format!("`{name}` cannot be null: give a value, or leave it out"));
+        }
         let may_follow = FOLLOWING_OPS.contains(&op);
         let names: &[&str] = if SETTING_OPS.contains(&op) { &ATTRIBUTES } else { &[] };
         let followed = if may_follow { take_number(&mut fields, "id")? } else { None };
