@@ -48,7 +48,9 @@ func TestASubtreeComesBackFromTheTrash(t *testing.T) {
 	if found := must(files.Stat(ctx, "/acme/a/b/f"))(t); found.Id != id || lease.Held() {
 		t.Fatalf("the file is %v, and its lease is held: %v", found, lease.Held())
 	}
-	check(t, files.Purge(ctx, "/acme/a", gridlog.If{}))
+	// The lease has come back with its file, and nobody holds it.
+	fails(t, files.Purge(ctx, "/acme/a", always), gridlog.ErrLeaseHeld)
+	check(t, files.Purge(ctx, "/acme/a", gridlog.If{BreakLeases: true}))
 	for entry := range files.Trash(ctx, "/acme") {
 		t.Fatalf("the trash has %v", entry)
 	}

@@ -34,7 +34,9 @@ def test_a_subtree_comes_back_from_the_trash(cluster, files):
     [entry] = files.trash("/acme")
     files.undelete(entry.id, entry.path)
     assert files.stat("/acme/a/b/f").id == made
-    files.delete("/acme/a", recursive=True, permanent=True)
+    # The lease has come back with its file, and nobody holds it.
+    pytest.raises(errors.LeaseHeld, files.delete, "/acme/a", recursive=True, permanent=True)
+    files.delete("/acme/a", recursive=True, permanent=True, break_leases=True)
     assert not list(files.trash("/acme"))
 
 
