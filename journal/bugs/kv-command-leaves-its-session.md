@@ -7,6 +7,6 @@
 **Fix.** The commands of files, streams and keys get their client from `with_client`, which closes it. Their errors all end with a name such as
 `[unknown]`, which those of streams lacked (`stream-errors-have-no-names`).
 
-**Test.** The fault cases of those three names.
+**Test.** The fault cases `kv-command-leaves-its-session` and `stream-errors-have-no-names`.
 
 **Cost.** One more trip through the log.
