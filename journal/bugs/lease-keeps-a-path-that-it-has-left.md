@@ -14,7 +14,9 @@ it returns, so the service says which are gone.
 Doubting every lease at each recursive delete would be simpler. But one thread's delete would then make `held` false for the unrelated work of all the
 others, and cost a renewal for each.
 
-**Test.** Four cases in `clients/cases/calls.json`.
+That left a gap until the next renewal: see [lease-outlives-its-own-clients-delete](lease-outlives-its-own-clients-delete.md).
+
+**Test.** Five cases in `clients/cases/calls.json`.
 
 **Cost.** A recursive delete waits for a renewal of each lease that it may have ended. Renewing a file that another client has moved takes one more
 write.
