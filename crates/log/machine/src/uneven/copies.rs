@@ -1,27 +1,32 @@
 //! Finds the items that an uneven backup has twice, because they moved between the ends of two shards.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
 use crate::{PartitionId, Position, codec};
 
 /// Items of one partition. At any one position, no two partitions have the same item.
 pub struct Items {
-    /// The machine's name for what they belong to.
+    /// What they belong to, by the name that it has in [`add_shared_state`](crate::parts::UnevenRepair::add_shared_state).
     pub group: Arc<str>,
     /// False for items that have been deleted, and are only kept for a while.
     pub are_live: bool,
     pub ids: Vec<u64>,
 }
 
-/// A copy of an item other than its *original*. The original is the newest live copy, or else the newest.
+/// A copy of an item other than its *original*. Among the copies in groups that are not disputed, the
+/// original is the newest live one, or else the newest.
+///
+/// A copy in a disputed group is never an original, since the repair may drop it or leave it out of reach.
+/// So an item that has only such copies has no duplicates.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Duplicate {
     pub id: u64,
     pub group: Arc<str>,
     pub is_live: bool,
-    pub group_of_original: Arc<str>,
+    /// Whether its shard ends after the original's.
+    pub is_newer: bool,
     /// A position that no command has had or will have, and no other duplicate. All later commands' are greater.
     pub unused: Position,
 }
@@ -50,8 +55,16 @@ impl Inventory {
     }
 
     /// Gives out unused positions from `last_unused` downwards. The order of the additions does not matter.
-    pub fn duplicates(mut self, last_unused: Position) -> BTreeMap<PartitionId, Vec<Duplicate>> {
-        self.0.sort_by_key(|it| (Reverse((it.are_live, it.as_of)), it.partition, it.group.clone()));
+    pub fn duplicates(
+        mut self,
+        disputed: &BTreeSet<String>,
+        last_unused: Position,
+    ) -> BTreeMap<PartitionId, Vec<Duplicate>> {
+        let is_disputed = |it: &PackedItems| disputed.contains(&*it.group);
+        self.0.sort_by_cached_key(|it| {
+            (is_disputed(it), Reverse((it.are_live, it.as_of)), it.partition, it.group.clone())
+        });
+        let undisputed = self.0.partition_point(|it| !is_disputed(it));
         let mut unread = Vec::from_iter(self.0.iter().map(|it| &it.gaps[..]));
         let mut next_of = |list: usize, last: u64| {
             codec::take(&mut unread[list]).ok().map(|gap: u64| Reverse((last + gap, list)))
@@ -63,12 +76,12 @@ impl Inventory {
         while let Some(Reverse((id, list))) = heads.pop() {
             heads.extend(next_of(list, id));
             let Some((_, first)) = original.filter(|&(its_id, _)| its_id == id) else {
-                original = Some((id, list));
+                original = (list < undisputed).then_some((id, list));
                 continue;
             };
-            let PackedItems { partition, ref group, are_live: is_live, .. } = self.0[list];
-            let (group, group_of_original) = (group.clone(), self.0[first].group.clone());
-            let duplicate = Duplicate { id, group, is_live, group_of_original, unused };
+            let PackedItems { partition, as_of, ref group, are_live: is_live, .. } = self.0[list];
+            let is_newer = as_of > self.0[first].as_of;
+            let duplicate = Duplicate { id, group: group.clone(), is_live, is_newer, unused };
             found.entry(partition).or_default().push(duplicate);
             unused.0 -= 1;
         }

@@ -58,8 +58,8 @@ impl Comparison {
         ids.dedup();
         let repeated = ids.chunk_by(|a, b| a.0 == b.0).filter(|meanings| meanings.len() > 1);
         let ambiguous = repeated.map(|meanings| meanings[0].0).collect();
-        let (disputed, duplicates) =
-            (BTreeSet::from_iter(totals.into_keys()), inventory.duplicates(last_unused));
+        let disputed = BTreeSet::from_iter(totals.into_keys());
+        let duplicates = inventory.duplicates(&disputed, last_unused);
         let report = Disputed { names: disputed.clone(), repairs: Vec::new() };
         Repairs { disputed, ambiguous, claims, duplicates, report }
     }

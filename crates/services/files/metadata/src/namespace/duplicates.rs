@@ -1,6 +1,7 @@
 //! Separates the copies of an entry that an [uneven](super::uneven) backup has in two places.
 //!
-//! - The newest copy that is in the tree keeps its ID, its version and its lease.
+//! - The newest copy that is in the tree keeps its ID, its version and its lease. One in a disputed volume
+//!   does not count for that, since no request may reach it.
 //! - Any other in the tree becomes an entry of its own, so that no guard matches both. The operator is told,
 //!   since a store may name contents by the ID.
 //! - A file's copy in a trash is dropped. It would be reported dead when it expires, though the file lives.
@@ -13,7 +14,7 @@ use gridlog_machine::uneven::{Duplicate, Items};
 use super::Namespace;
 use super::trash::{NOTE_VERSION, id_in_trash};
 use crate::api::ROOT_PARTITION;
-use crate::hidden::{TRASH, family_of, is_hidden};
+use crate::hidden::{TRASH, is_hidden};
 use crate::path::Path;
 use crate::store::Record;
 
@@ -33,7 +34,7 @@ impl Namespace {
             let mut ids = Vec::new();
             self.store
                 .for_each_entry_in(top, |_, _, it| ids.extend(is_entry(&it).then_some(it.id)));
-            Items { group: family_of(top).into(), are_live: !top.starts_with(TRASH), ids }
+            Items { group: top.as_str().into(), are_live: !top.starts_with(TRASH), ids }
         };
         // The catalogue's entries are copies by design.
         let tops = self.volumes_and_trashes();
@@ -43,16 +44,13 @@ impl Namespace {
     pub(super) fn separate_duplicates(&mut self, duplicates: &[Duplicate], told: &mut Vec<String>) {
         for (text, old, duplicate) in self.find_duplicates(duplicates) {
             let (path, new) = (Path::of_stored(&text), duplicate.unused.0);
-            // Half a range transfer leaves two copies at one path, and this may be the one that is reached.
-            if self.is_disputed(path) && duplicate.group == duplicate.group_of_original {
-                continue;
-            }
             let renewed = Record { version: new, grant: None, is_format_3: false, ..old.clone() };
             if old.is_directory() {
                 self.set_entry(path, Some(&renewed));
             } else if duplicate.is_live {
                 self.set_entry(path, Some(&Record { id: new, ..renewed }));
-                told.push(format!("an older copy of file {} has the new ID {new}: {text}", old.id));
+                let age = if duplicate.is_newer { "a newer" } else { "an older" };
+                told.push(format!("{age} copy of file {} has the new ID {new}: {text}", old.id));
             } else {
                 self.discard(path, &mut Actions::default());
                 id_in_trash(path).inspect(|&id| self.remove_notes(path.parent().as_str(), id));
@@ -67,11 +65,11 @@ impl Namespace {
     ) -> Vec<(String, Record, &'a Duplicate)> {
         let (mut wanted, mut found) = (BTreeMap::<_, BTreeMap<_, Vec<_>>>::new(), Vec::new());
         for it in duplicates {
-            let in_top = wanted.entry((it.group.to_string(), it.is_live)).or_default();
+            let in_top = wanted.entry(&*it.group).or_default();
             in_top.entry(it.id).or_default().push(it);
         }
         for top in self.volumes_and_trashes() {
-            let Some(mut by_id) = wanted.remove(&(family_of(&top), !top.starts_with(TRASH))) else {
+            let Some(mut by_id) = wanted.remove(top.as_str()) else {
                 continue;
             };
             self.store.for_each_entry_in(&top, |parent, name, record| {

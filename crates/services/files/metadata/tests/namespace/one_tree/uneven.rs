@@ -1,8 +1,8 @@
 //! Restores of uneven backups, in which some partitions are as of an earlier position than others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use gridlog_machine::parts::Routing;
+use gridlog_machine::parts::{Routing, UnevenRepair};
 use gridlog_machine::uneven::Comparison;
 use gridlog_machine::{Position, StateMachine, codec};
 use gridlog_metadata::check_invariants;
@@ -27,14 +27,28 @@ fn restore(
     reconcile(service, |id| Position((id != behind).into()))
 }
 
+/// The IDs of the files in the volumes and trashes about whose layouts all partitions agree.
+fn undisputed_files(service: &Service) -> BTreeSet<u64> {
+    let (mut totals, mut directories) = (BTreeMap::new(), Vec::new());
+    for partition in service.partitions.values() {
+        partition.add_shared_state(&mut totals);
+        partition.add_unique_ids(&mut directories);
+    }
+    let items = service.partitions.values().flat_map(Namespace::items);
+    let undisputed = items.filter(|it| totals.get(&*it.group).is_none_or(|&total| total == 0));
+    &BTreeSet::from_iter(undisputed.flat_map(|it| it.ids))
+        - &directories.into_iter().map(|(id, _)| id).collect()
+}
+
 /// Does what a restore does to the partitions of an uneven backup.
 fn reconcile(service: &mut Service, as_of: impl Fn(PartitionId) -> Position) -> Vec<String> {
-    let mut comparison = Comparison::default();
+    let (mut comparison, files) = (Comparison::default(), undisputed_files(service));
     service.partitions.iter().for_each(|(&id, it)| comparison.add(id, as_of(id), it));
     service.at.position.0 += 1 << 32;
     let mut repairs = comparison.finish(Position(service.at.position.0 - 1));
     service.partitions.iter_mut().for_each(|(&id, it)| repairs.apply(id, it));
     service.partitions = crate::checkpoints::round_trip(service).partitions;
+    assert!(undisputed_files(service).is_superset(&files), "the repair has lost a file");
     repairs.into_report().names.into_iter().collect()
 }
 
@@ -380,4 +394,29 @@ fn two_files_with_one_id_both_come_back_from_a_trash() {
     }
     assert_eq!(["/v/a", "/v/z"].map(|path| service.stat(path).unwrap().size), [10, 7]);
     assert_pass_audits(&service);
+}
+
+#[test]
+fn a_file_stays_in_a_trash_if_its_copy_in_the_tree_goes_with_a_deleted_volume() {
+    let mut service = Service::with(&["/v/", "/w/", "/w/f"]);
+    service.keep(60);
+    service.split("/w");
+    service.transfer("/w", "", None, A);
+    let writes = [rename("/w/f", "/v/f"), delete("/v/f"), delete("/w")];
+    restore(&mut service, A, |it| writes.into_iter().for_each(|op| _ = it.run(op).unwrap()));
+    assert_eq!(service.trash(), ["/v/f"]);
+}
+
+#[test]
+fn a_file_keeps_its_id_if_its_newer_copy_is_in_a_range_that_the_home_never_heard_of() {
+    let neighbour = &neighbour_of("/v");
+    let path = &format!("{neighbour}/f");
+    let mut service = Service::with(&["/v/", &format!("{neighbour}/"), path]);
+    let file = service.stat(path);
+    restore(&mut service, home(), |it| {
+        it.split("/v");
+        it.transfer("/v", "", None, A);
+        it.run(rename(path, "/v/f")).unwrap();
+    });
+    assert_eq!((service.stat(path), service.stat("/v/f")), (file, Err(Error::NotFound)));
 }
