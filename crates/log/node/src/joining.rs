@@ -97,7 +97,10 @@ pub fn readdress(
         tracing::warn!("using addresses from the configuration in place of those in the log");
         dir.cache_membership(&corrected).map_err(NodeError::Cache)?;
     }
-    let seen = readdressing.without_edited_zones(&config.first);
+    let seen = match membership.epoch > config.first.epoch {
+        true => readdressing.without_edited_zones(&config.first),
+        false => Membership::clone(&config.first),
+    };
     if before.as_ref() != Some(&seen) {
         dir.keep_first_membership(&seen).map_err(NodeError::Cache)?;
     }

@@ -41,6 +41,10 @@ impl Share {
         };
         let sharers =
             membership.nodes.values().filter(is_here).filter(|it| it.shard.is_some()).count();
+        // A blank node reports the limit that it would have as a replica, so that the healer can judge
+        // it. A local cluster has no other machine, and must be able to heal all the same.
+        let own = &membership.nodes[&me];
+        let sharers = sharers + usize::from(own.is_blank() && !is_loopback(own));
         Share {
             io_threads: io_threads.min(MOST_IO_THREADS),
             cores: cores as f32 / parts as f32,
@@ -74,6 +78,16 @@ mod tests {
         let first = gridlog_cluster::Layout::default().config(spread).unwrap().first;
         let shares = first.with_role(Role::Replica).map(|it| Share::of(it, &first).state_bytes);
         assert!(shares.sum::<u64>() <= memory_in_force());
+    }
+
+    #[test]
+    fn a_blank_node_beside_a_replica_has_the_limit_that_it_would_have_as_one() {
+        let mut now = gridlog_cluster::Layout::default().membership().unwrap();
+        let [old, spare] = ["replica-0-0", "proxy-0"].map(|name| now.id_of(name).unwrap());
+        let blank = now.nodes.get_mut(&spare).unwrap();
+        (blank.roles, blank.address) = ([].into(), "replica-0-1:3".into());
+        let next = gridlog_protocol::membership::Repair::Rebuild { old, spare }.after(&now);
+        assert_eq!(Share::of(spare, &now).state_bytes, Share::of(spare, &next).state_bytes);
     }
 
     #[test]
