@@ -8,9 +8,11 @@ outvoted replica followed the log and dropped its own copy, so the manual's reme
 **Cause.** The leader knew only of undecided disputes, and no check of a move looked at those either.
 
 **Fix.** An outvoted replica reports a dispute with itself, which a leader of release 0.2 also understands. The leader neither begins nor finishes a
-move off a shard in which a replica's last report named a dispute. Two gaps remain. A leader node that starts while the outvoted replica is down does
-not know of it. And the planner's transfers of ranges are transactions, which the leader does not vet.
+move off a shard in which a replica's last report named a dispute. The planner's transfers of ranges are not vetted by the leader,
+so the planner leaves such a shard alone itself. One gap remains: if the outvoted replica is down, the planner does not know of it, and nor does a
+leader node that has started since.
 
-**Test.** `a_move_off_a_shard_with_an_outvoted_replica_is_neither_begun_nor_finished`.
+**Test.** `a_move_off_a_shard_with_an_outvoted_replica_is_neither_begun_nor_finished` and
+`a_shard_with_a_diverged_replica_takes_part_in_no_move`.
 
 **Cost.** A full shard cannot be relieved by a move until the divergence has been settled.

@@ -23,7 +23,7 @@ const LONG_BACKLOG: Duration = Duration::from_millis(20);
 #[derive(Clone, Debug)]
 pub struct View {
     pub placement: Placement,
-    /// Those that hold partitions, and have a replica that answered.
+    /// Those that hold partitions, and have a replica that answered and none that has diverged.
     pub shards: BTreeMap<ShardId, Shard>,
     /// The shards whose replicas are all behind with their work.
     pub overloaded: BTreeSet<ShardId>,
@@ -98,6 +98,10 @@ impl View {
             let answered = |id| Some((id, statistics.replicas.get(&id)?));
             let mut replicas: Vec<_> =
                 statistics.membership.replicas_of(shard).filter_map(answered).collect();
+            // An outvoted replica may have the only right copy, and would drop a range that is moved.
+            if replicas.iter().any(|(_, replica)| replica.diverged) {
+                continue;
+            }
             // One that is catching up seems busier than it is, but an overloaded shard may have no other.
             if replicas.iter().any(|(_, replica)| replica.serving) {
                 replicas.retain(|(_, replica)| replica.serving);
@@ -278,4 +282,28 @@ impl Request {
 fn start_of_path(mut request: &[u8]) -> Option<&str> {
     let (_kind, length): (u32, usize) = codec::take(&mut request).ok()?;
     request[..length.min(request.len())].utf8_chunks().next().map(|chunk| chunk.valid())
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_protocol::{Membership, testing};
+
+    use super::*;
+
+    #[test]
+    fn a_shard_with_a_diverged_replica_takes_part_in_no_move() {
+        let mut membership = Membership::clone(&testing::two_proxies().membership);
+        membership.nodes.values_mut().for_each(|it| it.shard = Some(ShardId(0)));
+        for has_diverged in [false, true] {
+            let replicas = [(1, false), (2, has_diverged)].map(|(id, diverged)| {
+                let mut status =
+                    ReplicaStatus { serving: !diverged, diverged, ..Default::default() };
+                status.loads.lanes = 1;
+                (NodeId(id), status)
+            });
+            let (membership, replicas) = (membership.clone().into(), replicas.into());
+            let view = View::of(&Statistics { membership, replicas });
+            assert_eq!(view.is_down(PartitionId(1)), has_diverged);
+        }
+    }
 }
