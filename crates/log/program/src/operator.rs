@@ -18,7 +18,7 @@ use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local, zone_
 use gridlog_log_client::Cluster;
 use gridlog_log_client::admin::health::Untested;
 use gridlog_log_client::admin::{self, Survey, health};
-use gridlog_protocol::membership::zone_key;
+use gridlog_protocol::membership::{Domain, zone_key};
 use gridlog_protocol::readdressing::Addresses;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId, Slot};
 use tokio::time::{Instant, sleep};
@@ -388,8 +388,12 @@ fn role_left_idle(survey: &Survey, next: &Membership) -> Option<Role> {
 /// Explains a refusal that may be due to a host without a zone.
 fn missing_zone(next: &Membership) -> String {
     let sets = next.fault_sets();
-    let mut unzoned = sets.unzoned().iter().map(|id| &next.nodes[id]);
-    match unzoned.find(|it| it.is_trusted()).filter(|_| sets.unzoned().len() < next.nodes.len()) {
+    let mut unzoned = sets
+        .unzoned()
+        .iter()
+        .filter(|&&id| sets.with(id).any(|set| set.domain == Domain::Zone))
+        .map(|id| &next.nodes[id]);
+    match unzoned.find(|it| it.is_trusted()) {
         Some(member) => format!(" ({} has no zone, so it counts in every zone)", member.name),
         None => String::new(),
     }

@@ -98,11 +98,7 @@ fn nodes_named(names: &[String], membership: &Membership) -> anyhow::Result<BTre
             Domain::Zone => zone_key(&set.name) == zone_key(name),
             _ => membership.machine_key(&set.name) == membership.machine_key(name),
         });
-        // On one machine a zone is only a label, and stops no node that lacks it.
-        let nodes = places.flat_map(|set| match set.domain {
-            Domain::Zone if sets.is_one_machine() => &set.nodes - sets.unzoned(),
-            _ => set.nodes.clone(),
-        });
+        let nodes = places.flat_map(|set| set.nodes.iter().copied());
         let named = Vec::from_iter(nodes.chain(membership.id_of(name)));
         ensure!(
             !name.is_empty() && !named.is_empty(),

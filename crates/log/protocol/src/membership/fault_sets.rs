@@ -84,9 +84,9 @@ impl Membership {
         }
         let is_server = |(&id, member): (_, &Member)| member.is_trusted().then_some(id);
         let servers = BTreeSet::from_iter(self.nodes.iter().filter_map(is_server));
-        // A cluster on one machine is a rehearsal, in which each node is in the zone of its label.
-        let places: Vec<BTreeSet<_>> = match hosts.values().any(|it| it.nodes.is_superset(&servers))
-        {
+        // A cluster on one machine is a rehearsal, in which each node is only in the zone of its label.
+        let is_one_machine = hosts.values().any(|it| it.nodes.is_superset(&servers));
+        let places: Vec<BTreeSet<_>> = match is_one_machine {
             true => self.nodes.keys().map(|&id| [id].into()).collect(),
             false => hosts.values().map(|it| it.nodes.clone()).collect(),
         };
@@ -102,7 +102,9 @@ impl Membership {
                 zone.or_insert_with(|| empty(Domain::Zone, label)).nodes.extend(nodes);
             }
         }
-        zones.values_mut().for_each(|zone| zone.nodes.extend(&unzoned));
+        if !is_one_machine {
+            zones.values_mut().for_each(|zone| zone.nodes.extend(&unzoned));
+        }
 
         let sets = Vec::from_iter(hosts.into_values().chain(zones.into_values()));
         let mut of_node = BTreeMap::<_, Vec<_>>::new();
@@ -133,7 +135,7 @@ impl FaultSets {
         self.of_node.get(&node).into_iter().flatten().map(|&index| &self.sets[index])
     }
 
-    /// The nodes on hosts without a zone. Every zone has them.
+    /// The nodes on hosts without a zone. Every zone has them, unless the cluster is on one machine.
     pub fn unzoned(&self) -> &BTreeSet<NodeId> {
         &self.unzoned
     }
