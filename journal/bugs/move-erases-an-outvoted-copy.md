@@ -9,7 +9,7 @@ outvoted replica followed the log and dropped its own copy, so the manual's reme
 
 **Fix.** An outvoted replica reports a dispute with itself, which a leader of release 0.2 also understands. The leader neither begins nor finishes a
 move off a shard in which a replica's last report named a dispute. The planner's transfers of ranges are not vetted by the leader,
-so the planner leaves such a shard alone itself. One gap remains: if the outvoted replica is down, the planner does not know of it, and nor does a
+so the planner leaves such a shard alone itself, and a split by hand is refused. One gap remains: if the outvoted replica is down, the planner does not know of it, and nor does a
 leader node that has started since.
 
 **Test.** `a_move_off_a_shard_with_an_outvoted_replica_is_neither_begun_nor_finished` and

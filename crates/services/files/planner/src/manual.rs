@@ -40,7 +40,12 @@ pub async fn split_at(
         return Ok(range.owner);
     }
 
-    let view = View::of(&env.statistics().await.ok_or(Error::NoDestination)?);
+    let statistics = env.statistics().await.ok_or(Error::NoDestination)?;
+    // The names may have parts on any shard, and an outvoted replica would drop its copy of them.
+    if statistics.replicas.values().any(|replica| replica.diverged) {
+        return Err(Error::Diverged);
+    }
+    let view = View::of(&statistics);
     let source = view.placement.shard_of(table.owner_of(&start));
     let shard = Shards::of(&view).beside(source).ok_or(Error::NoDestination)?;
     let to = unused_partitions(env, &view.placement, &table, &[shard]).await[0]?;

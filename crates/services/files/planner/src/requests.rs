@@ -27,6 +27,10 @@ pub enum Error {
     NoDestination,
     #[error("the cluster's answer cannot be read; run matching releases of gridlog")]
     Unreadable,
+    #[error(
+        "a replica differs from its peers; first follow 'If replicas differ' in docs/operating.md"
+    )]
+    Diverged,
 }
 
 pub async fn read(env: &impl Reader, partition: PartitionId, op: Op<'_>) -> Result<Answer, Error> {
