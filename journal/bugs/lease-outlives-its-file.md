@@ -37,6 +37,8 @@ leases share a key. One race remains, on the safe side: a lease that is acquired
 **Fix.** From format 5 on, it gives `lease_held` for any lease that lives below it, unless it has that token or asks to break leases. Each holder states when the last such lease in its part ends, and that is judged
 at the commit point. The Go and Python clients send the tokens of just those leases that they then check, so none ends unnoticed.
 
+At first the leases went into the trash with their files. After an `undelete` they then blocked the next delete, though their holder had given them up. So they now end with the delete.
+
 A holder reads the subtree or its index of leases, whichever is smaller. That index now decides results, so it must be exact. It had kept one entry for two files with the same ID and token, which an uneven restore by 0.2 can leave.
 Which of them it kept depended on whether the replica had restarted. It now keeps both.
 

@@ -178,7 +178,7 @@ impl Namespace {
         Circumstances { log_ms, wall_ms, .. }: Circumstances,
     ) {
         let mut subtree = self.detach(path);
-        subtree.iter_mut().take(1).for_each(|(_, top)| top.lease = None);
+        subtree.iter_mut().for_each(|(_, node)| node.lease = None);
         if is_volume(path) {
             self.trashes.remove(volume(path));
         }

@@ -264,6 +264,12 @@ impl Namespace {
         self.remove_notes(trash, id);
         let arrived = arrival_path(trash);
         self.rename_in_place(Path::of_stored(&arrived), Path::of_stored(&name).name());
+        // The delete has had every lease's token, or has broken it, so none may come back.
+        if let Ok(top) = self.store.resolve(Path::of_stored(&name))
+            && !format_4::governs(at)
+        {
+            self.store.end_leases_below(top);
+        }
         if self.hidden_record(trash).is_none_or(|it| it.is_placeholder()) {
             return;
         }

@@ -10,7 +10,7 @@ use gridlog_machine::checked::checksum;
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{DirectoryId, Grant, Names, Packed, Record, Store};
+use super::{DirectoryId, Grant, Packed, Record, Store};
 
 /// A chunk that grows to this is split.
 const CHUNK_ENTRIES: usize = 32;
@@ -186,12 +186,30 @@ impl Store {
         })
     }
 
-    /// The grants of the files below a directory, in no order. It reads the subtree or the index,
-    /// whichever is smaller.
+    /// The grants of the files below a directory, in no order.
     pub fn grants_below(&self, top: DirectoryId) -> Vec<Grant> {
+        let files = self.leased_below(top).into_iter();
+        files.filter_map(|(parent, name)| self.get(parent, &name)?.unpack().grant).collect()
+    }
+
+    pub fn end_leases_below(&mut self, top: DirectoryId) {
+        for (parent, name) in self.leased_below(top) {
+            let place = self.place(parent, &name);
+            let ended = place.record().map(|file| Record { grant: None, ..file.clone() });
+            self.set_uncharged(&place, ended.as_ref());
+        }
+    }
+
+    /// The parent and the name of each file below a directory that has a grant. It reads the subtree or
+    /// the index, whichever is smaller.
+    fn leased_below(&self, top: DirectoryId) -> Vec<(DirectoryId, String)> {
+        let located = |parent, name: &[u8]| (parent, String::from_utf8_lossy(name).into_owned());
         if self.directory(top).used.names < self.leases.bytes / bytes_with(&[]) {
-            let files = self.leaves_in(top, Names::range("", None));
-            return files.iter().filter_map(|file| file.grant).collect();
+            let mut found = Vec::new();
+            self.for_each_entry_below(top, |parent, name, it| {
+                found.extend(it.grant.map(|_| located(parent, name)))
+            });
+            return found;
         }
         // Remembering each directory keeps many leases in a deep tree from costing their product.
         let mut known = foldhash::HashMap::from_iter([(DirectoryId::ROOT.0, false), (top.0, true)]);
@@ -207,9 +225,11 @@ impl Store {
             known.extend(passed.into_iter().map(|id| (id, is_below)));
             is_below
         };
-        let grant =
-            |it: &Leased| Packed(self.directory(it.parent).entries.get(&it.name)?).unpack().grant;
-        self.leases.from(Key::default()).filter(is_below).filter_map(grant).collect()
+        self.leases
+            .from(Key::default())
+            .filter(is_below)
+            .map(|it| located(it.parent, &it.name))
+            .collect()
     }
 
     /// Follows a compaction, which has moved the directories from the index `kept` on to `new_places`.

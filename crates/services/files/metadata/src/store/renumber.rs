@@ -18,7 +18,17 @@ impl Store {
     pub fn for_each_entry_in(&self, top: &str, mut visit: impl FnMut(DirectoryId, &[u8], Record)) {
         let Some(entry) = self.get(DirectoryId::ROOT, top) else { return };
         visit(DirectoryId::ROOT, top.as_bytes(), entry.unpack());
-        let mut waiting = Vec::from_iter(entry.contents());
+        if let Some(contents) = entry.contents() {
+            self.for_each_entry_below(contents, visit);
+        }
+    }
+
+    pub(super) fn for_each_entry_below(
+        &self,
+        top: DirectoryId,
+        mut visit: impl FnMut(DirectoryId, &[u8], Record),
+    ) {
+        let mut waiting = vec![top];
         while let Some(parent) = waiting.pop() {
             let Continue(()) =
                 self.directory(parent).entries.scan_from::<Infallible>(b"", |name, value| {

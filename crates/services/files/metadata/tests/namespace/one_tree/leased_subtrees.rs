@@ -52,3 +52,14 @@ fn a_recursive_delete_needs_every_token_or_must_break_the_leases() {
         assert_eq!((run(EndedLeases::All), with(&[u64::MAX])), (DONE, Err(Error::Invalid)));
     });
 }
+
+#[test]
+fn no_lease_comes_back_from_a_trash() {
+    each_service(|mut service, _| {
+        let id = service.stat("/v/d").unwrap().id;
+        service.keep(60);
+        service.run(delete_all("/v/d").ending_leases(EndedLeases::All)).unwrap();
+        service.run(Op::Undelete { to: "/v/d", id }).unwrap();
+        assert_eq!(service.run(delete_all("/v/d")), DONE);
+    });
+}

@@ -177,12 +177,15 @@ fn the_log_paces_a_rename_of_large_records_and_not_of_small_ones() {
 #[test]
 fn a_large_file_is_copied_into_a_vote_only_if_its_rename_will_succeed() {
     let mut service = spread(&[]);
-    service.run(Op::CollectSet { path: "/v", collection: Some(Collection::Files) }).unwrap();
     for (path, bytes) in [("/v/a", 4000), ("/v/y", 3000), ("/v/z", 4096)] {
         let fields = Fields { data: Some(&vec![7; bytes]), ..Fields::default() };
         service.run(Op::Make { path, kind: Kind::File, fields }).unwrap();
     }
     let file = service.run(Op::StatFull { path: "/v/a" });
+    let mut collecting = service.clone();
+    collecting.run(super::collection::ON).and(collecting.run(rename("/v/a", "/v/z"))).unwrap();
+    assert_eq!(collecting.dead_in(B, 0).entries[0].details.data.len(), 4096);
+
     service.at.growth = gridlog_machine::Growth::Stopped;
     for (to, replace, reply, copies) in [
         ("/v/z", false, Reply::Err(Error::Exists), 0),
@@ -199,7 +202,6 @@ fn a_large_file_is_copied_into_a_vote_only_if_its_rename_will_succeed() {
         assert_eq!((&replies[1], voted_bytes / 3000), (&reply, copies));
     }
     assert_eq!(service.run(Op::StatFull { path: "/v/z" }), file);
-    assert_eq!(service.dead_in(B, 0).entries[0].details.data.len(), 4096);
     assert_eq!(service.audit("/v"), (2, 0));
 }
 
