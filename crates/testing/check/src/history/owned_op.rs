@@ -45,9 +45,11 @@ enum Written<'a> {
 impl Serialize for OwnedOp {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.get() {
-            Op::Make { .. } | Op::Update { .. } | Op::MakeAll { .. } | Op::Txn { .. } => {
-                Written::Encoded(self.bytes().into())
-            }
+            Op::Make { .. }
+            | Op::Update { .. }
+            | Op::MakeAll { .. }
+            | Op::Txn { .. }
+            | Op::RemoveLeased { .. } => Written::Encoded(self.bytes().into()),
             op => Written::Readable(op),
         }
         .serialize(serializer)
