@@ -10,3 +10,6 @@
 slow one is not replaced.
 
 **Test.** `a_replica_that_does_not_keep_up_is_no_copy`.
+
+**What remains.** Writes still stop until the successor has saved the shard, if the log fills before that. In four runs of the fault case, beside a
+build on the same cores, they stopped for 4, 5, 11 and 14 s. A source still offers the checkpoint that it happens to have, however old.
