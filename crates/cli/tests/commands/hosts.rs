@@ -188,6 +188,15 @@ fn a_host_runs_a_moved_node_only_at_its_new_address_even_if_no_server_answers() 
 }
 
 #[test]
+fn turning_tls_on_gives_a_certificate_to_a_node_that_was_added() {
+    let (shell, _ports) = configured(|_| ());
+    let _host = start_host(&shell, "", Stdio::null);
+    shell.run("member add proxy --name late");
+    shell.run("certs --dir certs");
+    assert!(shell.path("certs/late.pem").exists());
+}
+
+#[test]
 fn a_node_serves_while_nobody_reads_its_log() {
     let (shell, _ports) = configured(|_| ());
     let (_unread, output) = std::io::pipe().unwrap();

@@ -1,12 +1,16 @@
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use gridlog_cluster::certificates::{self, DEFAULT_DAYS};
+use gridlog_cluster::{Config, Tls};
+use gridlog_log_client::{Cluster, admin};
 use gridlog_node::exposition::tenant_label;
+use gridlog_protocol::Membership;
 use gridlog_transport::tls::{self, Authority, Grant, Holder, Kind, TlsError, TlsFiles};
 
-use crate::common::{ConfigPath, eprintln, say};
+use crate::common::{ConfigPath, block_on, eprintln, say};
 
 /// Make and renew certificates for mutual TLS
 ///
@@ -72,8 +76,8 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         |name, kind| issue(&folder, Holder { name, kind }, lifetime, args.force).map(|it| vec![it]);
     let made = match args.order {
         None => {
-            let first = config.load()?.first;
-            let names = first.nodes.values().map(|member| &member.name);
+            let membership = members_to_certify(config.load()?, &folder)?;
+            let names = membership.nodes.values().map(|member| &member.name);
             certificates::issue_missing(&folder, names, lifetime)?
         }
         Some(Order::Node { name }) => one(name, Kind::Node)?,
@@ -93,6 +97,24 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let days = if made.is_empty() { args.days } else { days_granted(&folder, args.days)? };
     eprintln!("certificates made: {}, good for {days} days", made.len());
     Ok(())
+}
+
+/// A cluster that is being given TLS still runs without it, and may have gained and lost members.
+fn members_to_certify(config: Config, folder: &Path) -> anyhow::Result<Arc<Membership>> {
+    let first = config.membership();
+    // Once there are certificates, an answer without one proves nothing.
+    if TlsFiles::in_folder(folder, Tls::ADMIN).identity.exists() {
+        return Ok(first);
+    }
+    let cluster = Cluster::with_tls(&config, None);
+    let present = block_on(async { Ok(admin::membership(&cluster).await) })?;
+    Ok(present.unwrap_or_else(|_| {
+        eprintln!(
+            "No node answers, so these are for the first members. Make one for any later member with \
+             `gridlog certs node NAME`."
+        );
+        first
+    }))
 }
 
 /// How many of the `wanted` days the authority in `folder` gives a certificate. Warns if it is fewer.

@@ -41,7 +41,7 @@ impl Authority {
     /// Opens the authority in `folder`, first making one if the folder has no trace of any.
     pub fn open_or_create(folder: &Path) -> Result<Authority, TlsError> {
         if !Authority::is_in(folder) {
-            fs::create_dir_all(folder).map_err(|error| TlsError::Write(folder.into(), error))?;
+            make_folder(folder).map_err(|error| TlsError::Write(folder.into(), error))?;
             create(&folder.join("ca.pem"), &folder.join("ca.key"))?;
         }
         Authority::open(folder)
@@ -193,6 +193,18 @@ fn params(name: &str, now: SystemTime, lifetime: Duration) -> CertificateParams 
     params
 }
 
+/// Without its folder, a power cut would lose the authority's key, of which there is no copy.
+fn make_folder(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
+    fs::create_dir_all(&folder)?;
+    folder.ancestors().take(missing).try_for_each(sync_name)
+}
+
+fn sync_name(path: &Path) -> io::Result<()> {
+    std::path::absolute(path)?.parent().map_or(Ok(()), |parent| fs::File::open(parent)?.sync_all())
+}
+
 /// A running node may read the file at any moment, so it changes in one step. Whoever could read it
 /// still can: it keeps its owner and mode. A new file gets `mode`.
 pub(super) fn replace(path: &Path, contents: &impl AsRef<[u8]>, mode: u32) -> Result<(), TlsError> {
@@ -208,7 +220,8 @@ pub(super) fn replace(path: &Path, contents: &impl AsRef<[u8]>, mode: u32) -> Re
         }
         file.write_all(contents.as_ref())?;
         file.sync_all()?;
-        fs::rename(&draft, path)
+        fs::rename(&draft, path)?;
+        sync_name(path)
     };
     write().map_err(|error| TlsError::Write(path.into(), error))
 }
