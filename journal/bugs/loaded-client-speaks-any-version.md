@@ -8,7 +8,7 @@
 
 **Fix.** `Cluster::load_of` takes the caller's machine and refuses any other. The manual and the ledger use it. `load` cannot know what its caller's bytes mean. It stays for tools that serve any machine, and for the clients of files and streams, which check it themselves.
 
-**What remains.** A client must be changed to `load_of` to be protected. `NamespacePipeline` does not check the machine, whose version has never changed.
+**What remains.** A client must be changed to `load_of` to be protected. So the first script, which follows the manual of 0.2.0, still shows the bug: nothing in such a client says which version it was built for. `NamespacePipeline` does not check the machine, whose version has never changed.
 
 **Test.** `a_custom_machine_is_backed_up_and_restored_only_as_itself`.
 

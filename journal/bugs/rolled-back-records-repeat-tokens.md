@@ -11,6 +11,8 @@ another cluster, or one below a noted one. A rehearsal notes nothing. A generati
 
 **Options.** A floor from the clock would spend a generation every nine years even when idle, and fails while the first restored cluster still runs.
 
+The first version wrote the note together with the records, and ignored every error. `restore-is-cut-short` showed that a restore then succeeded after a failed sync. The note now comes last, so a restore that fails earlier leaves none.
+
 **What remains.** A restore after a rollback, on machines that took part in no earlier restore. Nothing that it can read differs from a first restore, so the manual still asks for `--generation` there.
 
 **Test.** `a_generation_is_not_repeated_after_every_record_of_it_was_rolled_back`. The other tests of generations run without a state folder, so that notes cannot hide a fault in the records.

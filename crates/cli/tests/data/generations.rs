@@ -134,6 +134,31 @@ fn init_from_copy(site: &Site) -> impl Fn(&str) -> String {
 }
 
 #[tokio::test]
+async fn a_restore_that_fails_in_its_last_step_can_be_repeated_unless_a_node_has_started() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let (restore, disks) = (init_from_copy(&site)("copy"), site.dir.path().join("disks"));
+    fs::create_dir(&disks).unwrap();
+    std::os::unix::fs::symlink("unmounted/node-2", disks.join("node-2")).unwrap();
+    for _ in 0..2 {
+        site.refuses(&restore, "is a link to");
+        assert!(disks.join("node-0/votes").exists());
+    }
+    fs::remove_file(disks.join("node-2")).unwrap();
+
+    // Every start writes this file.
+    let trace = disks.join("node-1/first-membership");
+    fs::write(&trace, "").unwrap();
+    site.refuses(&restore, "node-1 is not empty");
+    assert!(disks.join("node-0/votes").exists());
+    fs::remove_file(trace).unwrap();
+
+    site.run(&restore);
+    fs::remove_dir_all(disks).unwrap();
+    site.refuses(&restore, "has been restored before");
+}
+
+#[tokio::test]
 async fn formatting_is_no_way_around_the_record_of_restored_acceptors() {
     let site = with_a_file().await;
     site.run("backup --to copy");

@@ -16,6 +16,7 @@
 //! convert earlier formats.
 //! `salvage` takes a backup from replicas whose acceptors are gone.
 
+mod attempt;
 mod bucket;
 mod format_2;
 mod generations;

@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 
 use crate::generations::{Claim, Grounds};
 use crate::restore::{Replayed, Target, check_restores, verify, write_checkpoints};
-use crate::{Error, Manifest, Place};
+use crate::{Error, Manifest, Place, attempt};
 
 /// The folder in which checkpoints are built. They move to their nodes' folders only once all are
 /// complete.
@@ -35,17 +35,26 @@ pub async fn restore<S: StateMachine>(
 ) -> Result<Replayed, Error> {
     check_machine::<S>(manifest, config)?;
     check_made_for(place, manifest, config)?;
+    let work = dir.join(WORK_FOLDER);
+    let lock = is_unfinished(dir).then(|| Lock::on(dir)).transpose()?;
+    let earlier = lock
+        .as_ref()
+        .and_then(|_| attempt::earlier_name(&work.join(UNFINISHED_FILE), config.cluster));
+    if earlier.is_some() {
+        attempt::undo(dir, members, config.cluster)?;
+    }
+    let name = earlier.clone().unwrap_or_else(|| attempt::new_name(config.cluster));
     let check_all_vacant = || members.iter().try_for_each(|it| check_vacant(&dir.join(&it.name)));
     check_all_vacant()?;
     let options_of = |member: &Member| Options::new(&member.name, dir.join(&member.name));
     for acceptor in members.iter().filter(|member| member.roles.contains(&Role::Acceptor)) {
         gridlog_node::check_first_start(config, &options_of(acceptor))?;
     }
-    let claim = Claim::new((place, manifest), config, members, grounds);
+    let claim = Claim::new((place, manifest), config, members, grounds, &name);
     claim.check().await?;
 
-    let work = dir.join(WORK_FOLDER);
-    let checkpoint_of = |member: &Member| work.join("nodes").join(&member.name);
+    let scratch = work.join("scratch");
+    let checkpoint_of = |member: &Member| scratch.join("nodes").join(&member.name);
     let target = |it: &&Member| Some(Target { shard: it.shard?, folder: checkpoint_of(it) });
     let targets: Vec<_> = members.iter().filter_map(target).collect();
     // The backup is read once to check it, and again if there are replicas to restore.
@@ -53,16 +62,21 @@ pub async fn restore<S: StateMachine>(
     progress.set_length(passes * manifest.size_bytes());
     verify(place, manifest, progress).await?;
 
-    let _lock = Lock::on(dir)?;
+    let _lock = lock.map_or_else(|| Lock::on(dir), Ok)?;
     check_all_vacant()?;
-    discard(&work)?;
-    RealFs::new(&work)?.replace_file(UNFINISHED_FILE, &[])?;
+    // The name must be kept once it may be in a record.
+    let disposable = if earlier.is_some() { &scratch } else { &work };
+    discard(disposable)?;
+    RealFs::new(&work)?.replace_file(UNFINISHED_FILE, name.as_bytes())?;
     let mut replayed = Replayed::default();
     if !targets.is_empty() {
-        let made = write_checkpoints::<S>(place, manifest, config, &targets, &work, progress).await;
-        replayed = made.inspect_err(|_| _ = discard(&work))?;
+        let made =
+            write_checkpoints::<S>(place, manifest, config, &targets, &scratch, progress).await;
+        replayed = made.inspect_err(|_| _ = discard(disposable))?;
     }
-    claim.record().await.inspect_err(|_| _ = discard(&work))?;
+    // A configuration that was made for this attempt is not used again.
+    let disposable = if matches!(grounds, Grounds::Reserved(_)) { &work } else { &scratch };
+    claim.record().await.inspect_err(|_| _ = discard(disposable))?;
     let places = claim.places().await;
     let source = format!("slot {} from {place}", manifest.slot);
     let format = &|member: &Member| -> Result<(), Error> {
@@ -77,6 +91,7 @@ pub async fn restore<S: StateMachine>(
         let all = Vec::from_iter(members.iter().map(|member| scope.spawn(move || format(member))));
         all.into_iter().try_for_each(|it| it.join().expect("formatting has panicked"))
     })?;
+    claim.note()?;
     discard(&work)?;
     RealFs::existing(dir).sync_dir()?;
     Ok(replayed)

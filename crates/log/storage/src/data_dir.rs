@@ -156,6 +156,29 @@ impl DataDir {
             .map(|name| MEMBERSHIP.decode(&fs::read(path.join(name)).ok()?).ok())
     }
 
+    /// Whether a node may have run on this folder, and not only been formatted in it.
+    pub fn has_started(path: &Path) -> bool {
+        path.join(FIRST_MEMBERSHIP_FILE).try_exists().unwrap_or(true)
+    }
+
+    /// Deletes all that is in a folder of `cluster`, and the debris of a claim that was cut short. The
+    /// identity goes last, so that this can be repeated. It fails if a node has the folder open.
+    pub fn unclaim(path: &Path, cluster: ClusterId) -> io::Result<()> {
+        let Ok(folder) = fs::File::open(path) else { return Ok(()) };
+        folder.try_lock()?;
+        let is_own = DataDir::owner(path).is_some_and(|owner| owner.cluster == cluster);
+        let is_among =
+            |names: &[&str], entry: &fs::DirEntry| names.iter().any(|it| entry.file_name() == *it);
+        let mut entries = fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;
+        entries.retain(|it| it.file_name() != "lost+found" && (is_own || is_among(&DEBRIS, it)));
+        entries.sort_by_key(|it| is_among(&[IDENTITY_FILE, IDENTITY_COPY_FILE], it));
+        entries.iter().try_for_each(|entry| match entry.file_type()?.is_dir() {
+            true => fs::remove_dir_all(entry.path()),
+            false => fs::remove_file(entry.path()),
+        })?;
+        folder.unlock()
+    }
+
     /// Closes the folder to releases that lack `format`. Call it before anything of that format is
     /// stored. A folder is always marked with at least the oldest format that this release serves.
     pub fn raise_format(&self, format: LogFormat) -> io::Result<()> {

@@ -119,6 +119,18 @@ impl Reservation {
 
     /// Gives the generation to `cluster`. Of two restores that race for it, only one succeeds.
     pub async fn record(&self, cluster: ClusterId) -> Result<(), Error> {
+        self.record_beside_backups(cluster).await?;
+        self.note(cluster)
+    }
+
+    fn note(&self, cluster: ClusterId) -> Result<(), Error> {
+        match self.choice {
+            GenerationChoice::Forced(_) => Ok(()),
+            _ => Ok(self.notes.add(self.generation, cluster)?),
+        }
+    }
+
+    async fn record_beside_backups(&self, cluster: ClusterId) -> Result<(), Error> {
         let Reservation { generation, choice, ref records, .. } = *self;
         if let GenerationChoice::Forced(_) = choice {
             return Ok(());
@@ -141,11 +153,9 @@ impl Reservation {
             Ok(())
         };
         match (choice, outcome.await) {
-            (GenerationChoice::Unused(_), Err(Error::Store { .. })) => {}
-            (_, outcome) => outcome.map_err(|error| records.ask_for_generation(error))?,
+            (GenerationChoice::Unused(_), Err(Error::Store { .. })) => Ok(()),
+            (_, outcome) => outcome.map_err(|error| records.ask_for_generation(error)),
         }
-        self.notes.add(generation, cluster);
-        Ok(())
     }
 
     /// Whether this machine should have noted the generation as that of `cluster`, and could not.
@@ -187,6 +197,8 @@ pub(crate) struct Claim<'a> {
     config: &'a Config,
     grounds: Grounds<'a>,
     acceptors: Vec<&'a str>,
+    /// Names this restore in the acceptors' records, so that it can be repeated if it is cut short.
+    attempt: &'a str,
 }
 
 impl<'a> Claim<'a> {
@@ -195,6 +207,7 @@ impl<'a> Claim<'a> {
         config: &'a Config,
         members: &[&'a Member],
         grounds: Grounds<'a>,
+        attempt: &'a str,
     ) -> Claim<'a> {
         let acceptors = members.iter().filter(|member| member.roles.contains(&Role::Acceptor));
         let acceptors = acceptors.map(|member| &*member.name).collect();
@@ -204,15 +217,20 @@ impl<'a> Claim<'a> {
             config,
             grounds,
             acceptors,
+            attempt,
         }
     }
 
     /// Fails if [`record`](Self::record) would, as far as that can be told beforehand.
     pub async fn check(&self) -> Result<(), Error> {
         let recorded = self.records.place.names().await.unwrap_or_default();
-        if let Some(&name) = self.acceptors.iter().find(|it| recorded.contains(&self.object_of(it)))
-        {
-            return Err(Error::RestoredBefore(name.into()));
+        for &name in &self.acceptors {
+            let object = self.object_of(name);
+            if recorded.contains(&object)
+                && !self.records.has(&object, self.attempt).await.unwrap_or(false)
+            {
+                return Err(Error::RestoredBefore(name.into()));
+            }
         }
         let Grounds::Recorded = self.grounds else { return Ok(()) };
         let (own, latest) = (self.config.generation(), Group::around(&self.records).await.latest);
@@ -240,9 +258,8 @@ impl<'a> Claim<'a> {
         if let Grounds::Reserved(reservation) = self.grounds {
             reservation.record(self.config.cluster).await?;
         }
-        let attempt = format!("{:016x}", rand::random::<u64>());
         for &name in &self.acceptors {
-            match (self.records.create(&self.object_of(name), &attempt).await, self.grounds) {
+            match (self.records.create(&self.object_of(name), self.attempt).await, self.grounds) {
                 (Ok(false), _) => return Err(Error::RestoredBefore(name.into())),
                 (Err(error), Grounds::Recorded) => {
                     return Err(Error::RestoreInDoubt(error.to_string()));
@@ -253,10 +270,18 @@ impl<'a> Claim<'a> {
                 _ => {}
             }
         }
-        if let Grounds::Recorded = self.grounds {
-            self.notes.add(self.config.generation(), self.config.cluster);
-        }
         Ok(())
+    }
+
+    /// Notes the generation on this machine. It is the last step before the nodes may start.
+    pub fn note(&self) -> Result<(), Error> {
+        match self.grounds {
+            Grounds::Reserved(reservation) => reservation.note(self.config.cluster),
+            Grounds::Recorded => {
+                Ok(self.notes.add(self.config.generation(), self.config.cluster)?)
+            }
+            Grounds::Unrecorded => Ok(()),
+        }
     }
 
     /// The places that the new cluster must name to its own backups.

@@ -9,11 +9,11 @@
 //!
 //! Notes only ever raise a generation or refuse one. A restore therefore goes on if it cannot keep them.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::{env, fs};
+use std::{env, fs, io};
 
 use gridlog_protocol::{ClusterId, Generation};
-use gridlog_storage::{Fs, RealFs};
 
 use crate::{Error, Manifest};
 
@@ -34,10 +34,20 @@ impl Notes {
         Generation(numbers.max().unwrap_or(0))
     }
 
-    pub fn add(&self, generation: Generation, cluster: ClusterId) {
-        for folder in self.0.iter().flat_map(RealFs::new) {
-            _ = folder.replace_file(&generation.to_string(), cluster.to_string().as_bytes());
+    /// A folder that cannot be written to is no error, but a disk that fails is.
+    pub fn add(&self, generation: Generation, cluster: ClusterId) -> io::Result<()> {
+        let Some(folder) = &self.0 else { return Ok(()) };
+        let note = folder.join(generation.to_string());
+        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+        if made.and_then(|()| fs::write(&note, cluster.to_string())).is_err() {
+            return Ok(());
         }
+        // The note, the four folders that may be new, and the home above them.
+        note.ancestors().take(6).flat_map(fs::File::open).try_for_each(|it| match it.sync_all() {
+            // A read-only root may have no sync.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            outcome => outcome,
+        })
     }
 
     pub fn has(&self, generation: Generation, cluster: ClusterId) -> bool {

@@ -77,8 +77,7 @@ pub fn run(args: Args, path: &ConfigPath, machines: &Machines) -> anyhow::Result
     );
     ensure!(
         !gridlog_backup::is_unfinished(&args.data),
-        "a restore into {} has not finished; wait for it, or if it was interrupted, delete that \
-         folder and restore again",
+        "a restore into {} has not finished; wait for it, or if it was interrupted, run it again",
         args.data.display()
     );
     make_folder(&args.data).with_context(|| format!("cannot make {}", args.data.display()))?;
