@@ -15,7 +15,8 @@ def scenario():
     with open(site.path("hosts"), "w") as hosts:
         hosts.write("127.0.1.1\n")
     disk = WatchedDisk(folder)
-    site.run("init", "--hosts", hosts.name, "--tls", "--certs", f"{folder}/new/certs", "--output", site.path("cluster.toml"), env=disk.env)
+    flags = ["--certs", f"{folder}/new/certs", "--output", site.path("cluster.toml")]
+    site.run("init", "--hosts", hosts.name, "--tls", *flags, env=disk.env)
     live = {path: it for path, it in disk.live().items() if path.endswith((".pem", ".key"))}
     need("new/certs/ca.key" in live, "no authority was made")
     lost = sorted(path for path, _ in live.items() - (live if CONTROL else disk.image()).items())

@@ -256,7 +256,7 @@ impl<'a> Claim<'a> {
     pub async fn record(&self) -> Result<(), Error> {
         self.check().await?;
         if let Grounds::Reserved(reservation) = self.grounds {
-            reservation.record(self.config.cluster).await?;
+            reservation.record_beside_backups(self.config.cluster).await?;
         }
         for &name in &self.acceptors {
             match (self.records.create(&self.object_of(name), self.attempt).await, self.grounds) {
