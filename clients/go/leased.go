@@ -38,6 +38,10 @@ type leasedFile struct {
 
 func (f leasedFile) isInDoubt() bool { return f.clearedDoubts < f.doubts }
 
+func (f leasedFile) mayBeBelow(tree *pb.DeleteRequest) bool {
+	return f.hasStrayed || f.moves > 0 || strings.HasPrefix(f.path, tree.Path+"/")
+}
+
 func (all *leased) add(l *Lease) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -86,6 +90,7 @@ func (all *leased) begin(c *change) {
 		for l := range all.leases {
 			c.consider(l)
 		}
+		c.addLeaseTokens()
 		return
 	}
 	for _, token := range tokens {
@@ -128,9 +133,8 @@ func (all *leased) end(c *change, err error) {
 // A change is a write in flight that deletes or renames, with the leases whose files it may touch.
 type change struct {
 	removedTokens []uint64
-	// Each of removedTrees ends with a slash.
-	removedTrees []string
-	moves        []move
+	removedTrees  []*pb.DeleteRequest
+	moves         []move
 
 	removing []*Lease
 	moving   []movingLease
@@ -152,7 +156,7 @@ func (c *change) withDelete(q *pb.DeleteRequest) *change {
 	if q.GetToken() != 0 {
 		c.removedTokens = append(c.removedTokens, q.GetToken())
 	} else if q.GetRecursive() {
-		c.removedTrees = append(c.removedTrees, q.Path+"/")
+		c.removedTrees = append(c.removedTrees, q)
 	}
 	return c
 }
@@ -174,8 +178,7 @@ func (c *change) withRename(q *pb.RenameRequest) *change {
 
 func (c *change) consider(l *Lease) {
 	f := &l.file
-	mayBeBelow := func(tree string) bool { return f.hasStrayed || f.moves > 0 || strings.HasPrefix(f.path, tree) }
-	if slices.Contains(c.removedTokens, l.Token) || slices.ContainsFunc(c.removedTrees, mayBeBelow) {
+	if slices.Contains(c.removedTokens, l.Token) || slices.ContainsFunc(c.removedTrees, f.mayBeBelow) {
 		f.removals++
 		c.removing = append(c.removing, l)
 	}
@@ -185,6 +188,17 @@ func (c *change) consider(l *Lease) {
 			// The rename may come before or after the lease is granted.
 			f.hasStrayed = f.hasStrayed || l.Token == 0
 			c.moving = append(c.moving, movingLease{m, l})
+		}
+	}
+}
+
+// addLeaseTokens lets each recursive delete end the leases that will be told of its outcome.
+func (c *change) addLeaseTokens() {
+	for _, q := range c.removedTrees {
+		for _, l := range c.removing {
+			if l.Token != 0 && l.file.mayBeBelow(q) {
+				q.LeaseTokens = append(q.LeaseTokens, l.Token)
+			}
 		}
 	}
 }

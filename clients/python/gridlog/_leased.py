@@ -113,13 +113,13 @@ class Change:
 
     def __init__(self, deletes: Iterable[pb.DeleteRequest], renames: Iterable[pb.RenameRequest]):
         self.removed_tokens: list[int] = []
-        self.removed_trees: list[str] = []
+        self.removed_trees: list[pb.DeleteRequest] = []
         self.moves: list[Move] = []
         for delete in deletes:
             if delete.token:
                 self.removed_tokens.append(delete.token)
             elif delete.recursive:
-                self.removed_trees.append(f"{delete.path}/")
+                self.removed_trees.append(delete)
         # A rename to the same path changes nothing, and the service does not look at its tokens.
         for rename in (it for it in renames if it.path != it.to):
             self.moves.append(Move(rename.path, rename.to, rename.token))
@@ -131,10 +131,7 @@ class Change:
         self.moving: list[tuple[LeasedFile, Move]] = []
 
     def consider(self, file: LeasedFile) -> None:
-        may_be_anywhere = file.has_strayed or file.moves > 0
-        if file.token in self.removed_tokens or any(
-            may_be_anywhere or file.path.startswith(tree) for tree in self.removed_trees
-        ):
+        if file.token in self.removed_tokens or self._deletes_above(file):
             file.removals += 1
             self.removing.append(file)
         for move in self.moves:
@@ -143,6 +140,17 @@ class Change:
                 # The rename may come before or after the lease is granted.
                 file.has_strayed |= not file.token
                 self.moving.append((file, move))
+
+    def add_lease_tokens(self) -> None:
+        """Lets each recursive delete end the leases that will be told of its outcome."""
+        for file in (it for it in self.removing if it.token):
+            for delete in self._deletes_above(file):
+                delete.lease_tokens.append(file.token)
+
+    def _deletes_above(self, file: LeasedFile) -> list[pb.DeleteRequest]:
+        if file.has_strayed or file.moves > 0:
+            return self.removed_trees
+        return [it for it in self.removed_trees if file.path.startswith(f"{it.path}/")]
 
     def end(self, failure: BaseException | None) -> None:
         is_in_doubt = failure is not None and not isinstance(failure, errors.NoEffect)
@@ -197,6 +205,7 @@ class LeasedFiles:
             self._changes.add(change)
             for file in self._candidates(change):
                 change.consider(file)
+            change.add_lease_tokens()
         failure = None
         try:
             yield

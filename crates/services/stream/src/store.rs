@@ -3,13 +3,18 @@
 use std::io;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
+use gridlog_machine::checked::Checked;
 use gridlog_machine::parts::{Costs, Labels, Parts};
-use gridlog_machine::{Growth, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, codec};
+use gridlog_machine::{
+    Growth, LogFormat, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, alteration, codec,
+};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::api::{Answer, Info, MAX_PAGE_BYTES, Op, Rejection, Request, Retention, WhenFull};
+use crate::api::{
+    Answer, Info, MAX_PAGE_BYTES, Op, Rejection, Request, Retention, WhenFull, volume_of,
+};
 use crate::batch;
 use crate::numbering::Numbering;
 use crate::records::{Mark, Records};
@@ -29,11 +34,11 @@ const JUMPED: &[u8] = &[2];
 /// The state machine. A deleted stream keeps its end, so that a position never names two records.
 #[derive(Clone)]
 pub struct Store {
-    partition: PartitionId,
+    partition: Checked<PartitionId>,
     streams: RedBlackTreeMapSync<String, Stream>,
     /// Sums over the streams.
     digest: u64,
-    size_bytes: u64,
+    bytes_by_account: Vec<(PartitionId, u64)>,
 }
 
 #[derive(Clone)]
@@ -44,6 +49,8 @@ struct Stream {
     records: Records,
     numbering: Numbering,
     is_deleted: bool,
+    /// Its digest after the last change, which is checked at each use.
+    checksum: u64,
 }
 
 /// What a checkpoint has before each stream's chunks.
@@ -62,7 +69,8 @@ impl StateMachine for Store {
     const PARTS: Parts<Self> = Parts::NONE.with_costs().with_labels();
 
     fn new(partition: PartitionId) -> Store {
-        Store { partition, streams: Default::default(), digest: 0, size_bytes: 0 }
+        let partition = Checked::new(partition);
+        Store { partition, streams: Default::default(), digest: 0, bytes_by_account: Vec::new() }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
@@ -81,7 +89,7 @@ impl StateMachine for Store {
     }
 
     fn size_bytes(&self) -> u64 {
-        self.size_bytes
+        self.bytes_by_account.iter().map(|&(_, bytes)| bytes).sum()
     }
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
@@ -151,9 +159,28 @@ impl StateMachine for Store {
 }
 
 impl Costs for Store {
+    const ACCOUNTS_SINCE: LogFormat = LogFormat::V5;
+
     fn lookups(_query: &[u8]) -> usize {
         LOOKUPS_IN_A_READ
     }
+
+    fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
+        Request::parse(command).map_or(here, |request| account(request.stream))
+    }
+
+    fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
+        self.bytes_by_account
+            .iter()
+            .copied()
+            .filter(|&(it, _)| it != *self.partition.checked())
+            .collect()
+    }
+}
+
+/// All the streams of a volume run out of memory as one, or a tenant could pass for many small ones.
+fn account(stream: &str) -> PartitionId {
+    PartitionId::of(volume_of(stream).as_bytes())
 }
 
 impl Labels for Store {
@@ -170,12 +197,16 @@ impl Store {
     /// The request, if it really is for this partition. The client chose the route.
     fn own<'a>(&self, request: &'a [u8]) -> Result<Request<'a>, Rejection> {
         let request = Request::parse(request)?;
-        if request.belongs_in(self.partition) { Ok(request) } else { Err(Rejection::Invalid) }
+        if request.belongs_in(*self.partition.checked()) {
+            Ok(request)
+        } else {
+            Err(Rejection::Invalid)
+        }
     }
 
     fn write(&mut self, request: Request<'_>, at: Moment) -> Result<Answer<'static>, Rejection> {
         let (name, may_grow) = (request.stream, at.growth == Growth::Allowed);
-        let before = self.streams.get(name).map(Stream::info);
+        let before = self.get(name).map(Stream::info);
         match request.op {
             Op::Append { if_end, packed } => {
                 let mut first = admit(before, if_end, packed, may_grow)?;
@@ -210,8 +241,25 @@ impl Store {
         }
     }
 
+    /// Looks a stream up, and [reports](alteration) if the answer may come from altered memory.
+    fn get(&self, name: &str) -> Option<&Stream> {
+        let found = self.streams.get(name);
+        match found {
+            Some(stream) => stream.check(name),
+            None => self.check_neighbours(name),
+        }
+        found
+    }
+
+    /// A search that an altered name has misled ends next to that name.
+    fn check_neighbours(&self, name: &str) {
+        let before = self.streams.range::<str, _>((Unbounded, Included(name))).next_back();
+        let after = self.streams.range::<str, _>((Excluded(name), Unbounded)).next();
+        before.into_iter().chain(after).for_each(|(name, stream)| stream.check(name));
+    }
+
     fn find(&self, name: &str) -> Result<&Stream, Rejection> {
-        match self.streams.get(name).ok_or(Rejection::NotFound)? {
+        match self.get(name).ok_or(Rejection::NotFound)? {
             stream if stream.is_deleted => Err(Rejection::Deleted { end: stream.info().end }),
             stream => Ok(stream),
         }
@@ -228,9 +276,11 @@ impl Store {
                 records,
                 numbering: Numbering::default(),
                 is_deleted: false,
+                checksum: 0,
             };
             self.digest = self.digest.wrapping_add(stream.digest());
-            self.size_bytes += STREAM_OVERHEAD_BYTES + name.len() as u64 + stream.size_bytes();
+            *self.bytes_of_account(name) +=
+                STREAM_OVERHEAD_BYTES + name.len() as u64 + stream.size_bytes();
             self.streams.insert_mut(name.into(), stream);
         }
         let stream = self.streams.get_mut(name).expect("it has been made");
@@ -240,9 +290,21 @@ impl Store {
         if stream.retention.when_full == WhenFull::Trim {
             stream.records.trim_to_fit(stream.retention.max_bytes);
         }
-        self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(stream.digest());
-        self.size_bytes = self.size_bytes - old_bytes + stream.size_bytes();
-        stream.info()
+        stream.checksum = stream.digest();
+        self.digest = self.digest.wrapping_sub(old_digest).wrapping_add(stream.checksum);
+        let (new_bytes, info) = (stream.size_bytes(), stream.info());
+        let bytes = self.bytes_of_account(name);
+        *bytes = *bytes - old_bytes + new_bytes;
+        info
+    }
+
+    fn bytes_of_account(&mut self, stream: &str) -> &mut u64 {
+        let (account, all) = (account(stream), &mut self.bytes_by_account);
+        let index = all.binary_search_by_key(&account, |&(it, _)| it).unwrap_or_else(|index| {
+            all.insert(index, (account, 0));
+            index
+        });
+        &mut all[index].1
     }
 
     fn answer(&self, request: Request<'_>, result: &mut Vec<u8>) -> Result<(), Rejection> {
@@ -264,7 +326,9 @@ impl Store {
     fn list(&self, top: &str, after: Option<&str>, result: &mut Vec<u8>) {
         let prefix = if top.is_empty() { String::new() } else { format!("{top}/") };
         let start = after.filter(|&it| *it >= *prefix).map_or(Included(&*prefix), Excluded);
+        self.check_neighbours(after.unwrap_or_default().max(&prefix));
         let below = self.streams.range::<str, _>((start, Unbounded));
+        let below = below.inspect(|(name, stream)| stream.check(name));
         let itself = self.streams.get_key_value(top).filter(|_| after.is_none());
         let mut all = itself.into_iter().chain(below.take_while(|it| it.0.starts_with(&prefix)));
         let (mut streams, mut last) = (Vec::new(), None);
@@ -303,6 +367,12 @@ fn admit(
 }
 
 impl Stream {
+    fn check(&self, name: &str) {
+        if self.name_hash != xxh3_64(name.as_bytes()) || self.checksum != self.digest() {
+            alteration::report("a stream does not match its checksum");
+        }
+    }
+
     fn info(&self) -> Info {
         let [first, end] =
             [self.records.first(), self.records.end()].map(|it| self.position_of(it));
@@ -396,4 +466,34 @@ fn read_piece<'a>(from: &mut dyn io::BufRead, piece: &'a mut Vec<u8>) -> io::Res
 
 fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_answer_relies_on_a_streams_altered_name_or_retention() {
+        let alterations: [fn(&mut Store); 3] = [
+            |it| it.streams.get_mut("orders").unwrap().retention.max_bytes ^= 1,
+            |it| it.streams.get_mut("orders").unwrap().is_deleted = true,
+            |it| {
+                let stream = it.streams["orders"].clone();
+                it.streams = it.streams.remove("orders").insert("nrders".into(), stream);
+            },
+        ];
+        for (index, alter) in alterations.into_iter().enumerate() {
+            let mut store = Store::new(PartitionId(1));
+            ["a", "orders", "z"].into_iter().for_each(|name| _ = store.change(name, |_| {}));
+            let reports = |store: &Store| {
+                [("orders", Op::Info), ("", Op::List { after: None })].map(|(stream, op)| {
+                    _ = store.answer(Request { stream, op }, &mut Vec::new());
+                    alteration::take().is_some()
+                })
+            };
+            assert_eq!(reports(&store), [false; 2]);
+            alter(&mut store);
+            assert_eq!(reports(&store), [true; 2], "alteration {index}");
+        }
+    }
 }

@@ -353,7 +353,7 @@ impl Acceptor {
         through: Slot,
         cx: &mut Context,
     ) {
-        if self.must_rejoin(cx) {
+        if self.must_rejoin(cx) || self.is_unfit_spare(ticket, cx) {
             return;
         }
         if self.inherited.0 != ticket {
@@ -366,10 +366,25 @@ impl Acceptor {
         }
     }
 
-    /// The run in whose name this one copies. Only that name can make a lost disk whole, and an entry
-    /// with an earlier run's name may already be chosen, so such a disk keeps the name that it has.
+    /// A spare does not begin to copy onto a full disk, and falls silent if a sync of the copy hangs for
+    /// as long as an absence. The leader then gives up, and can try another spare.
+    fn is_unfit_spare(&self, ticket: Ticket, cx: &Context) -> bool {
+        let is_hung = cx.membership.healing.delays.is_some_and(|delays| {
+            self.ledger.sync_delay(cx).as_millis() > delays.absence_ms.into()
+        });
+        let is_unfit = match self.inherited.0 == ticket {
+            true => is_hung && self.catch_up.is_some(),
+            false => self.space.is_full,
+        };
+        is_unfit && cx.membership.grid.column_of(cx.me).is_none()
+    }
+
+    /// The run in whose name this one copies. Only that name shows that a lost or formatted disk has
+    /// its seat's votes. An entry with an earlier run's name may already be chosen, so such a disk keeps
+    /// the name that it has.
     fn copier(&self, cx: &Context) -> Incarnation {
-        self.heir.filter(|_| self.standing == Standing::Lost).unwrap_or(cx.incarnation)
+        let needs_proof = self.standing == Standing::Lost || self.format.is_some();
+        self.heir.filter(|_| needs_proof).unwrap_or(cx.incarnation)
     }
 
     fn report_inherited(&self, cx: &Context) -> Message {
@@ -466,6 +481,7 @@ impl Acceptor {
             self.ledger.record(Record::Whole);
             self.made_whole = self.ledger.flush(cx);
         }
+        self.distrust_second_format(cx);
         self.ledger.record(Record::Membership(cx.membership.clone()));
         // The name goes last. A torn write must not leave it on a disk that is still in the old epoch,
         // where a word for that name would cover every other.
@@ -505,6 +521,7 @@ impl Acceptor {
                 cx.note(Note::Rejoins);
                 tracing::info!(was = %self.standing, "caught up, and voting again");
                 (self.format, self.voter_name) = (None, self.name());
+                self.resuming.is_copied = false;
                 (self.standing, self.vouch) = (Standing::Voter, None);
             }
             Outcome::Inherited { leader, through } => {

@@ -5,7 +5,8 @@ use std::io;
 use gridlog_protocol::codec;
 use gridlog_protocol::disk::Record;
 
-use super::ledger::Place;
+use super::ledger::{Ledger, Place, Summary};
+use super::mirror::Commit;
 use super::segment::{Entry, FORMAT, Head, PAGES_BEFORE_HEAD, entry_at};
 use crate::File;
 use crate::checkpoint::is_damage;
@@ -29,11 +30,15 @@ pub struct Scan {
     pub synced_end: u64,
     /// From the head to this offset no frame is missing.
     pub unbroken_end: u64,
+    /// Where the last complete commit before that offset ends.
+    closed_end: u64,
     /// Where the last frame or unreadable page ends.
     pub used_end: u64,
     /// What each sound mark says, and where it lies. The older comes first.
     pub marks: Vec<(u64, u64)>,
     pub has_bad_page: bool,
+    /// The file is shorter than its head says.
+    pub is_short: bool,
 }
 
 /// An [`Entry::Copy`] and the unbroken records after it, which count only once they are closed.
@@ -41,6 +46,25 @@ struct Copying {
     from: u64,
     end: u64,
     records: Vec<(Place, Record)>,
+}
+
+impl Scan {
+    /// Whether the marks show that all acknowledged commits were read.
+    ///
+    /// A power cut can ruin only the mark that is being written. A short file has had one fault
+    /// already, so it needs both: the missing one could have covered what was cut off.
+    pub fn reaches_its_mark(&self) -> bool {
+        let needed_marks = if self.is_short { 2 } else { 1 };
+        self.marks.len() >= needed_marks && self.synced_end <= self.unbroken_end
+    }
+
+    /// What `head` and the records add up to.
+    pub fn summary(&self, head: &Head) -> Summary {
+        let mut ledger = Ledger::default();
+        ledger.resume(&head.summary);
+        self.records.iter().for_each(|(place, record)| ledger.enter(record, *place));
+        ledger.summary
+    }
 }
 
 impl<F: File> Opened<F> {
@@ -56,16 +80,45 @@ impl<F: File> Opened<F> {
         Ok(Some(Opened { number, file, salt, head }))
     }
 
+    /// Whether the file is shorter than its head says.
+    pub fn is_short(&self) -> io::Result<bool> {
+        let file_bytes = self.file.size()?;
+        Ok(self.head.as_ref().is_some_and(|head| file_bytes < head.size_bytes))
+    }
+
     /// Reads up to `end`. Lengths cannot be trusted after a bad frame, so from there every offset
     /// is tried. An unreadable page counts as a garbled one.
     pub fn scan(&self, end: u64) -> io::Result<Scan> {
+        self.scan_with(end, &[])
+    }
+
+    /// Reads it all, and takes the commits that it lacks beyond its mark from their `mirrored` copies.
+    pub fn scan_newest(&self, mirrored: &[Commit]) -> io::Result<Scan> {
+        let scan = self.scan(u64::MAX)?;
+        let held_end = scan.synced_end.max(scan.closed_end);
+        let is_lacking = |it: &&Commit| it.salt == self.salt && it.offset >= held_end;
+        let lacking = Vec::from_iter(mirrored.iter().filter(is_lacking));
+        if lacking.is_empty() {
+            return Ok(scan);
+        }
+        // Only the file itself can prove what it holds. Whatever is taken from a mirror must be copied.
+        Ok(Scan { synced_end: scan.synced_end, ..self.scan_with(u64::MAX, &lacking)? })
+    }
+
+    fn scan_with(&self, end: u64, mirrored: &[&Commit]) -> io::Result<Scan> {
         let mut bytes = vec![0; self.file.size()?.min(end) as usize];
         let (_, bad_pages) = read_around_errors(&self.file, 0, &mut bytes)?;
+        for commit in mirrored {
+            let span = commit.offset as usize..commit.offset as usize + commit.bytes.len();
+            bytes.resize(bytes.len().max(span.end), 0);
+            bytes[span].copy_from_slice(&commit.bytes);
+        }
         let page_bytes = self.file.page_bytes();
         let mut scan = Scan {
             unbroken_end: PAGES_BEFORE_HEAD * page_bytes,
             used_end: bad_pages.last().map_or(0, |page| page.end),
             has_bad_page: !bad_pages.is_empty(),
+            is_short: self.is_short()?,
             ..Scan::default()
         };
         let (mut offset, mut copy) = (page_bytes, None::<Copying>);
@@ -86,6 +139,9 @@ impl<F: File> Opened<F> {
                 Entry::Copy(from) => copy = Some(Copying { from, end: next, records: Vec::new() }),
                 Entry::Close(synced_end) => {
                     scan.synced_end = scan.synced_end.max(synced_end);
+                    if offset == scan.unbroken_end {
+                        scan.closed_end = next;
+                    }
                     if let Some(Copying { from, records, .. }) = copy.take() {
                         scan.records.retain(|(place, _)| place.offset < from);
                         scan.records.extend(records);

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use gridlog_protocol::wire::message::Envelope;
-use gridlog_protocol::{NodeId, codec};
+use gridlog_protocol::{Formats, LogFormat, NodeId, codec};
 
 use super::book::Lookup;
 use super::connection::{Key, LinkId, Party};
@@ -14,7 +14,7 @@ use super::outbox::Outbox;
 use super::socket::{Socket, connect, tune_link};
 use super::stream::Stream;
 use super::{Endpoint, Notice};
-use crate::handshake::{Class, Greeting, Rejection, Reply, Speaker, WireError};
+use crate::handshake::{Class, Greeting, Rejection, Reply, Speaker, WireError, take_with_formats};
 use crate::tls::{Kind, Tls};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(2);
@@ -54,10 +54,9 @@ impl Endpoint {
         // Both ends settle on the call that the lower node made, so that replies carry the
         // acknowledgements.
         let answered = |&key: &Key| self.connections[key].party == Party::Node(id);
-        let preferred = link.dialled.filter(|key| self.me.node < to && answered(key));
-        // Any node's key completes the TLS handshake, so messages wait until the name is checked.
-        let dialled = link.dialled.filter(|key| self.tls.is_none() || answered(key));
-        let key = preferred.or(link.accepted).or(dialled);
+        // Messages wait until the callee's name has been checked, and its opening has been read.
+        let dialled = link.dialled.filter(answered);
+        let key = dialled.filter(|_| self.me.node < to).or(link.accepted).or(dialled);
         let most = if link.failures > 0 { QUEUED_WHILE_DOWN_BYTES } else { usize::MAX };
         let waiting = self.outbox(id, key).len();
         let held = waiting + key.map_or(0, |key| self.connections[key].stalled_tls_bytes());
@@ -81,6 +80,28 @@ impl Endpoint {
             }
             None => {}
         }
+    }
+
+    /// Sets the message that comes first on each new connection with `peer`. It is written together with
+    /// the handshake, so the peer receives it before it has flushed anything to that connection. It must
+    /// hold no secret, since a callee's name is checked only later.
+    pub fn set_opening(&mut self, peer: NodeId, opening: Envelope) {
+        self.openings.insert(peer, opening);
+    }
+
+    /// A peer that has been put back to a release before format 5 cannot read an opening. It must still be
+    /// able to read that the cluster has been upgraded.
+    fn on_formats_of(&mut self, peer: NodeId, formats: Formats) {
+        if formats.newest < LogFormat::V5 {
+            self.openings.remove(&peer);
+        }
+    }
+
+    fn send_opening(&mut self, id: LinkId, key: Key) {
+        if let Some(envelope) = self.openings.get(&id.node) {
+            self.connections[key].outbox.record(|bytes| codec::append(envelope, bytes));
+        }
+        self.mark_dirty(key);
     }
 
     fn outbox(&mut self, id: LinkId, key: Option<Key>) -> &mut Outbox {
@@ -176,10 +197,8 @@ impl Endpoint {
         self.links.entry(id).or_default().dialled = Some(key);
         if self.tls.is_some() {
             self.connections[key].name = self.book.name(id.node).map(Box::from);
-            self.mark_dirty(key);
-        } else {
-            self.send_waiting(id, key);
         }
+        self.send_opening(id, key);
         Ok(key)
     }
 
@@ -190,8 +209,8 @@ impl Endpoint {
         id: LinkId,
         bytes: &'a [u8],
     ) -> Result<&'a [u8], Hangup> {
-        let Some((Reply(outcome), rest)) =
-            self.connections[key].read_opening(bytes, Reply::take)?
+        let Some(((Reply(outcome), formats), rest)) =
+            self.connections[key].read_opening(bytes, take_with_formats)?
         else {
             return Ok(&[]);
         };
@@ -200,6 +219,7 @@ impl Endpoint {
         // The name is the one that was dialled, since the callee may have left the book meanwhile.
         let expected = self.connections[key].name.as_deref();
         self.check_certificate(key, expected).map_err(WireError::from)?;
+        self.on_formats_of(id.node, formats);
         self.connections[key].establish(Party::Node(id), self.now);
         self.send_waiting(id, key);
         self.link_up(id);
@@ -208,7 +228,12 @@ impl Endpoint {
 
     /// Takes a call from another node, even one that is not in our membership. It may have joined
     /// since, or need to be told that it has been removed. The roles do not act on what it says.
-    pub(super) fn accept_link(&mut self, key: Key, id: LinkId) -> Result<(), Hangup> {
+    pub(super) fn accept_link(
+        &mut self,
+        key: Key,
+        id: LinkId,
+        formats: Formats,
+    ) -> Result<(), Hangup> {
         self.check_certificate(key, self.book.name(id.node)).map_err(Hangup::Refused)?;
         self.connections[key].name = self.connections[key].stream.holder().map(|it| it.name.into());
         tune_link(&self.connections[key].stream.socket, self.limits.stall)?;
@@ -223,7 +248,9 @@ impl Endpoint {
             });
         }
         self.make_room_for_link();
+        self.on_formats_of(id.node, formats);
         self.welcome(key, Party::Node(id));
+        self.send_opening(id, key);
 
         // A node calls only when it has no connection. So whatever we hold is dead, unless it is a
         // call of ours that crossed with this one.

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use gridlog_machine::{PartitionId, StateMachine};
 
 use super::Namespace;
-use crate::api::{ROOT_PARTITION, decode_command, partition_of};
+use crate::api::{Op, ROOT_PARTITION, decode_command, partition_of};
 use crate::store::{DirectoryId, EntryId, Packed};
 
 /// A split directory takes about as much memory as this many entries.
@@ -17,11 +17,19 @@ const ENTRIES_PER_SPLIT_DIRECTORY: u64 = 10;
 /// The home of the volume that `command` can make larger. The catalogue pays for itself.
 pub fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
     match decode_command(command) {
+        // These did not decode in format 4, and add nothing but to a trash, which is at its home.
+        Ok((op, _)) if op.needs_format_5() => here,
         Ok((op, _)) if here != ROOT_PARTITION => {
             partition_of(op.destination().unwrap_or(op.path()))
         }
         _ => here,
     }
+}
+
+/// An exchange brings an entry into the volume of its source too.
+pub fn second_account_of(command: &[u8]) -> Option<PartitionId> {
+    let (Op::Exchange { from, .. }, _) = decode_command(command).ok()? else { return None };
+    Some(partition_of(from))
 }
 
 impl Namespace {

@@ -12,7 +12,7 @@
 //! - [`transaction`] has the writes that involve several partitions, including those that split a
 //!   directory and move its ranges. [`locks`] says what each must have to itself.
 //! - [`trash`] keeps what is deleted for a while, and the [`reaper`] frees large subtrees.
-//!   [`collection`] tells a store which files have gone for good.
+//!   [`collection`] tells a store which files have gone for good. [`volume`] guards both against a delete.
 //! - [`quota`] keeps nested quotas exact across partitions, and [`memory`] says whose memory is whose.
 //! - [`invariants`] states all that must hold, as a check that tests run. [`uneven`] deals with
 //!   a backup in which it does not.
@@ -27,8 +27,10 @@ mod claims;
 mod collection;
 mod command;
 mod departures;
+mod duplicates;
 mod entry;
 mod format_3;
+mod format_4;
 mod header;
 mod import;
 mod invariants;
@@ -49,6 +51,7 @@ mod spread;
 mod transaction;
 mod trash;
 mod uneven;
+mod volume;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -59,9 +62,10 @@ use gridlog_machine::checked::Checked;
 use gridlog_machine::parts::{
     ChangeFeed, Costs, Parts, Release01Replay, Routing, Transactions, UnevenRepair,
 };
+use gridlog_machine::uneven::{Disputed, Duplicate, Items};
 use gridlog_machine::{
     Actions, Locks, LogFormat, Moment, Participant, Participants, PartitionId, Position, Reading,
-    StateMachine, Tally, Transaction, Voting, codec,
+    StateMachine, Tally, Transaction, Voting, alteration, codec,
 };
 
 use self::command::{Command, Refusal, is_compound};
@@ -89,6 +93,8 @@ use crate::store::{self, EntryId, Store, Usage};
 #[derive(Clone)]
 pub struct Namespace {
     partition: PartitionId,
+    /// Each request compares the two, so that a bit which changes in either is noticed.
+    copy_of_partition: PartitionId,
     store: Store,
     layout: Layout,
     pending: Pending,
@@ -98,6 +104,8 @@ pub struct Namespace {
     disputed: Checked<BTreeSet<String>>,
     disposal: Checked<Disposal>,
     departures: Checked<Departures>,
+    /// See [`Namespace::repair_trash_flags`].
+    has_repaired_trash_flags: Checked<bool>,
     last_write: LastWrite,
 }
 
@@ -120,6 +128,7 @@ impl StateMachine for Namespace {
         let store = Store::new();
         Namespace {
             partition,
+            copy_of_partition: partition,
             store,
             layout,
             pending,
@@ -128,11 +137,14 @@ impl StateMachine for Namespace {
             disputed,
             disposal,
             departures: Default::default(),
+            has_repaired_trash_flags: Default::default(),
             last_write,
         }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
+        self.check_partition();
+        self.repair_trash_flags(at);
         match &self.write(at, command).unwrap_or_else(Reply::from) {
             Reply::Redirect(why) => codec::append(&self.error_or(*why, at, command), result),
             reply => codec::append(reply, result),
@@ -140,6 +152,7 @@ impl StateMachine for Namespace {
     }
 
     fn read(&self, log_ms: u64, query: &[u8], result: &mut Vec<u8>) {
+        self.check_partition();
         let query = Command::parse(query).map_err(Refusal::from);
         if let Err(refusal) = query.and_then(|query| self.query(log_ms, query, result)) {
             codec::append(&Reply::from(refusal), result);
@@ -214,6 +227,8 @@ impl Transactions for Namespace {
     }
 
     fn vote(&mut self, at: Moment, transaction: &Transaction<'_>, actions: &mut Actions) -> Voting {
+        self.check_partition();
+        self.repair_trash_flags(at);
         self.before_next_round(at, actions, |it, actions| it.cast_vote(at, transaction, actions))
     }
 
@@ -232,6 +247,7 @@ impl Transactions for Namespace {
         result: &mut Vec<u8>,
         actions: &mut Actions,
     ) {
+        self.repair_trash_flags(at);
         codec::append(&self.commit_transaction(at, transaction, actions), result);
         self.end_stray_pauses(actions);
     }
@@ -298,6 +314,10 @@ impl Costs for Namespace {
         memory::account_of(here, command)
     }
 
+    fn second_account_of(command: &[u8]) -> Option<PartitionId> {
+        memory::second_account_of(command)
+    }
+
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         self.bytes_of_guest_volumes()
     }
@@ -350,6 +370,7 @@ impl UnevenRepair for Namespace {
 
     fn settle_claims(&mut self, claims: &[Vec<u8>]) {
         self.take_settled_ranges(claims);
+        self.take_the_homes_word(claims);
     }
 
     fn add_unique_ids(&self, ids: &mut Vec<(u64, u64)>) {
@@ -358,6 +379,15 @@ impl UnevenRepair for Namespace {
 
     fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
         self.renumber_directories(ambiguous);
+    }
+
+    fn items(&self) -> Vec<Items> {
+        self.entry_ids()
+    }
+
+    fn resolve_duplicates(&mut self, duplicates: &[Duplicate], report: &mut Disputed) {
+        self.separate_duplicates(duplicates, &mut report.repairs);
+        self.name_disputed_volumes(&mut report.names);
     }
 }
 
@@ -393,24 +423,33 @@ impl Namespace {
             || !disputed.is_intact()
             || !self.disposal.is_intact()
             || !self.departures.is_intact()
+            || !self.has_repaired_trash_flags.is_intact()
         {
             return Err("its volumes' history does not match its checksum");
         }
         self.layout.audit()
     }
 
+    #[inline]
+    fn check_partition(&self) {
+        if self.partition != self.copy_of_partition {
+            alteration::report("a partition's number does not match its copy");
+        }
+    }
+
     /// Makes the checks of [`write`](Self::write) that depend on the entries, and changes nothing.
     /// What it refuses, [`apply`](StateMachine::apply) refuses too.
     fn rehearse(&self, at: Moment, command: &[u8]) -> Result<(), Refusal> {
         let Command { op, path, .. } = Command::parse(command)?;
+        format_4::check_is_known(at.format, &op)?;
         self.check_follows_lease(op, path)?;
+        if !self.is_disputed(path) && path.depth() == 1 && matches!(op.general(), Op::Remove { .. })
+        {
+            // Its tree is judged below.
+            self.state_of_volume(path).check_may_delete(at, op, Ok(false))?;
+        }
         match op.general() {
             _ if self.is_disputed(path) => Ok(()),
-            Op::Remove { .. }
-                if path.depth() == 1 && self.collection_of(path.as_str()).is_some() =>
-            {
-                Err(Error::NotEmpty.into())
-            }
             Op::Remove { .. } if self.holds_entries_of_split(path) => Err(Error::NotEmpty.into()),
             Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Lease { .. }
                 if !path.is_root() =>
@@ -467,6 +506,7 @@ impl Namespace {
         if format_3::governs(at) {
             format_3::check_is_known(op, options)?;
         }
+        format_4::check_is_known(at.format, &op)?;
         if self.is_paused(at, command) {
             return Err(Redirect::Paused.into());
         }
@@ -509,7 +549,8 @@ impl Namespace {
     /// a lease.
     #[inline(never)]
     fn write_if_unusual(&mut self, at: Moment, command: &[u8]) -> Result<Option<Reply>, Refusal> {
-        let Command { op, path, .. } = Command::parse(command)?;
+        let Command { op, path, options } = Command::parse(command)?;
+        format_4::check_is_meant(at, options)?;
         self.check_follows_lease(op, path)?;
         match (is_compound(&op) || self.would_trash(&op)).then(|| self.write_compound(at, op, path))
         {
