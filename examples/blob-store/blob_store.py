@@ -8,12 +8,14 @@ import contextlib
 import os
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import gridlog
 from gridlog import errors
 from gridlog.v1 import namespace_pb2 as pb
+
+IDS_IN_A_GENERATION = 2**48
 
 
 class BlobStore:
@@ -53,6 +55,7 @@ class BlobStore:
 
         They wait in `pages`, a store for this purpose alone, whose volume no tenant may write to.
         It is in the same cluster, so a restore that brings a file back also takes away its page.
+        An uneven one may not, so pages from before a restore are dropped, unless `renew_pages` is run.
         """
 
         def save(dead: Sequence[pb.DeadFile]) -> None:
@@ -61,29 +64,48 @@ class BlobStore:
         self._drop_abandoned_uploads()
         self.files.collect(self.volume, save, min_age_s=0)
         due_ms = 1000 * (time.time() - grace_s)
-        for page in pages.files.list(pages.volume):
-            if page.name.startswith("page-") and page.attributes.ctime_ms <= due_ms:
+        for path, page, is_restored in pages._pages():
+            if is_restored:
+                pages._drop(path)
+            elif page.ctime_ms <= due_ms:
                 # A page without contents has been dealt with already.
                 with contextlib.suppress(FileNotFoundError):
-                    self._erase_blobs((pages.blobs / str(page.attributes.id)).read_text().split())
-                with contextlib.suppress(errors.NotFound, errors.LeaseHeld):
-                    path = f"{pages.volume}/{page.name}"
-                    pages.files.delete(path, recursive=True, permanent=True)
+                    self._erase_blobs((pages.blobs / str(page.id)).read_text().split())
+                pages._drop(path)
         pages.collect(0)
+
+    def renew_pages(self) -> None:
+        """Keeps the pages in this store through a restore, which must not have been uneven."""
+        for path, page, is_restored in self._pages():
+            if is_restored:
+                with contextlib.suppress(FileNotFoundError):
+                    self.write(path, (self.blobs / str(page.id)).read_bytes())
 
     def sweep(self, lost_ids: range) -> None:
         """Erases the blobs of files that were made after a backup. Its restore prints their IDs."""
         names = [*os.listdir(self.staged), *os.listdir(self.blobs)]
         self._erase_blobs([name for name in names if int(name) in lost_ids])
 
+    def _pages(self) -> Iterator[tuple[str, pb.Attributes, bool]]:
+        """Each page's path and attributes, and whether an earlier cluster made it."""
+        probe = f"{self.uploads}/{uuid.uuid4()}"
+        generation = self.files.create(probe) // IDS_IN_A_GENERATION
+        self._drop(probe)
+        for page in self.files.list(self.volume):
+            if page.name.startswith("page-"):
+                is_restored = page.attributes.id // IDS_IN_A_GENERATION < generation
+                yield f"{self.volume}/{page.name}", page.attributes, is_restored
+
+    def _drop(self, path: str) -> None:
+        with contextlib.suppress(errors.NotFound, errors.LeaseHeld):
+            self.files.delete(path, recursive=True, permanent=True)
+
     def _drop_abandoned_uploads(self) -> None:
         orphans = set(os.listdir(self.staged))
         for upload in self.files.list(self.uploads):
             orphans.discard(str(upload.attributes.id))
             if upload.attributes.ctime_ms <= 1000 * (time.time() - self.lease_s):
-                with contextlib.suppress(errors.NotFound, errors.LeaseHeld):
-                    path = f"{self.uploads}/{upload.name}"
-                    self.files.delete(path, recursive=True, permanent=True)
+                self._drop(f"{self.uploads}/{upload.name}")
         for name in orphans:
             (self.staged / name).unlink(missing_ok=True)
 

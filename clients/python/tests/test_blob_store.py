@@ -112,7 +112,10 @@ def test_no_blob_is_lost_or_leaked_when_workers_are_killed_and_frozen(cluster, f
     assert not os.listdir(writer.staged)
 
 
-def test_no_blob_is_lost_or_leaked_through_a_restore(new_cluster, tmp_path):
+@pytest.mark.parametrize("are_renewed", [True, False])
+def test_no_blob_is_lost_or_leaked_through_a_restore(new_cluster, tmp_path, are_renewed):
+    """A page that is not renewed, as after an uneven restore, must erase nothing."""
+
     def stores_of(files):
         return [BlobStore(files, f"/{name}", tmp_path / name) for name in ("acme", "pages")]
 
@@ -124,6 +127,7 @@ def test_no_blob_is_lost_or_leaked_through_a_restore(new_cluster, tmp_path):
         store, pages = stores_of(files)
         for name in "saved", "unsaved", "mistake":
             store.write(f"/acme/{name}", b"contents")
+        kept = set() if are_renewed else {str(files.stat("/acme/saved").id)}
         files.delete("/acme/saved")
         store.collect_slowly(3600, pages)
         files.delete("/acme/unsaved")
@@ -144,8 +148,10 @@ def test_no_blob_is_lost_or_leaked_through_a_restore(new_cluster, tmp_path):
             store, pages = stores_of(files)
             for each in store, pages:
                 each.sweep(range(first, last + 1))
+            if are_renewed:
+                pages.renew_pages()
             store.collect_slowly(0, pages)
-            assert os.listdir(store.blobs) == [str(files.stat("/acme/mistake").id)]
+            assert set(os.listdir(store.blobs)) == {str(files.stat("/acme/mistake").id), *kept}
             assert not os.listdir(pages.blobs)
     finally:
         new.stop()
