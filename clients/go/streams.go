@@ -41,7 +41,7 @@ func (s Stream) Append(ctx context.Context, records ...[]byte) (uint64, error) {
 	return s.append(ctx, nil, records)
 }
 
-// AppendAt is [Stream.Append], but only if the first record gets the position end.
+// AppendAt is [Stream.Append], but only if the stream ends at the position end.
 func (s Stream) AppendAt(ctx context.Context, end uint64, records ...[]byte) (uint64, error) {
 	return s.append(ctx, &end, records)
 }

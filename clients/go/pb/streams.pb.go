@@ -28,7 +28,7 @@ type AppendRequest struct {
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Stream   string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
 	Records  [][]byte               `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
-	// Append only if the first record gets this position.
+	// Append only if the stream ends at this position.
 	IfEnd         *uint64 `protobuf:"varint,4,opt,name=if_end,json=ifEnd,proto3,oneof" json:"if_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -440,7 +440,7 @@ type DeleteStreamRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Stream   string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
-	// Delete it only if its next record would get this position.
+	// Delete it only if it ends at this position.
 	IfEnd         *uint64 `protobuf:"varint,3,opt,name=if_end,json=ifEnd,proto3,oneof" json:"if_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -21,7 +21,7 @@ class AsyncStream:
     async def append(self, records: Iterable[bytes], *, if_end: int | None = None) -> range:
         """Adds all the records at consecutive positions, or none, and returns the positions.
 
-        With `if_end`, it raises `EndMismatch` unless the first record gets that position. Appends
+        With `if_end`, it raises `EndMismatch` unless the stream ends at that position. Appends
         in flight together may take effect in any order. For speed, give each many records.
         """
         records = list(records)

@@ -102,6 +102,13 @@ async fn a_generation_is_not_repeated_after_every_record_of_it_was_rolled_back()
     succeed(&mut restore_host("a"));
     roll_back();
     refuses(&mut restore_host("b"), "has restored another cluster as generation 1");
+
+    // Nor does the host's own `init` take the note over.
+    roll_back();
+    let init = "init --hosts hosts --restore copy --plain --base-port 2000 --generation 1";
+    succeed(&mut on("host", init));
+    let restore = "restore --from copy --config cluster.toml --host 127.0.0.1 --data c";
+    refuses(&mut on("host", restore), "has restored another cluster as generation 1");
 }
 
 #[tokio::test]

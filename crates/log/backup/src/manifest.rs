@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_cluster::{Config, Restored};
-use gridlog_protocol::membership::Healing;
+use gridlog_cluster::{Config, Layout, Restored};
+use gridlog_protocol::membership::{Healing, HealingDelays};
 use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
@@ -250,7 +250,9 @@ impl Manifest {
         first.settings = settings;
         // What the operator has chosen carries over. The default goes by the new machines.
         let delays = self.membership().healing.delays;
-        if delays != old.first.healing.delays {
+        if delays != Layout::heals_by_default(&old.first).then_some(HealingDelays::DEFAULT)
+            && self.healing.is_some()
+        {
             first.healing.delays = delays;
         }
         let (backup, origin) = (self.id.clone(), Some(self.origin()));
@@ -291,8 +293,7 @@ impl ShardCopy {
 mod tests {
     use std::time::SystemTime;
 
-    use gridlog_cluster::Layout;
-    use gridlog_protocol::membership::{HealingDelays, Repair};
+    use gridlog_protocol::membership::Repair;
     use indicatif::ProgressBar;
 
     use super::*;
@@ -317,5 +318,11 @@ mod tests {
         let mut restored = Config::new(new, config.machine);
         manifest.bequeath(&mut restored, Generation(1));
         assert_eq!(restored.first.healing.delays, shrunk.healing.delays);
+
+        let second =
+            Plan { config: &restored, ..plan }.manifest(Slot(2), Vec::new(), &restored.first);
+        let mut again = config.clone();
+        second.bequeath(&mut again, Generation(2));
+        assert_eq!(again.first.healing.delays, shrunk.healing.delays);
     }
 }

@@ -35,6 +35,14 @@ impl Layout {
         })
     }
 
+    /// Whether [`config_on`](Self::config_on) turns healing on for a cluster with these nodes.
+    pub fn heals_by_default(first: &Membership) -> bool {
+        let zones = first.nodes.values().map(|it| &it.zone).filter(|zone| !zone.is_empty());
+        let is_zoned = std::collections::BTreeSet::from_iter(zones).len() >= LEAST_ZONES.into()
+            && !first.plain;
+        (is_zoned || first.nodes.values().any(|it| it.is_blank())) && first.grid.write_quorum > 1
+    }
+
     /// Fills in the counts with which the cluster survives a zone, and then one more node.
     pub(crate) fn with_zone_defaults(&self) -> Layout {
         let one_each = |count: Option<u16>| count.or(Some(LEAST_ZONES));

@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::cmp::max_by_key;
+use std::ffi::OsString;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -34,8 +35,17 @@ impl<'a> Residents<'a> {
     /// `data` is the folder for the nodes' folders.
     pub fn new(config: &'a Config, host: &'a str, data: &'a Path) -> Self {
         let folders = fs::read_dir(data).into_iter().flatten().flatten();
-        let saved = folders.filter_map(|folder| saved_membership(config, &folder.path()));
-        let saved = saved.max_by_key(|it| it.epoch).unwrap_or_else(|| config.membership());
+        let saved =
+            folders.filter_map(|it| Some((saved_membership(config, &it.path())?, it.file_name())));
+        // New addresses raise no epoch, and the folder of a node that has left never gets them.
+        let is_here = |(saved, name): &(Arc<Membership>, OsString)| {
+            saved
+                .nodes
+                .values()
+                .any(|it| *name == *it.name && host_key(it.host()) == host_key(host))
+        };
+        let saved = saved.max_by_key(|it| (it.0.epoch, is_here(it)));
+        let saved = saved.map_or_else(|| config.membership(), |(saved, _)| saved);
         Residents { config, host, data, present: saved.clone().into(), saved: saved.into() }
     }
 

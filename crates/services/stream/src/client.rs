@@ -82,7 +82,7 @@ impl Streams {
         self.append_if(stream, None, batch).await
     }
 
-    /// As [`append`](Self::append). With `end`, it succeeds only if the first record gets that position.
+    /// As [`append`](Self::append). With `end`, it succeeds only if the stream ends there.
     pub async fn append_if(
         &self,
         stream: &str,

@@ -27,7 +27,7 @@ const UTF_8_MARK: &[u8] = "\u{feff}".as_bytes();
 #[derive(clap::Args)]
 pub struct Args {
     name: String,
-    /// Append only if the first record gets this position, and no other writer's come between.
+    /// Append only if the stream ends at this position, and no other writer's records come between.
     /// Input of up to 255 KiB is appended whole or not at all
     #[arg(long, value_name = "POSITION")]
     if_end: Option<u64>,

@@ -69,7 +69,7 @@ enum Order {
     /// If it is made again, its positions go on from where it ended.
     Delete {
         name: String,
-        /// Only if this is the position that its next record would get
+        /// Only if it ends at this position
         #[arg(long, value_name = "POSITION")]
         if_end: Option<u64>,
     },

@@ -36,10 +36,12 @@ pub async fn run(args: Args, streams: &Streams, service: &Service) -> anyhow::Re
     if args.follow {
         return follow(&args, left, streams, service).await;
     }
-    let mut from = args.from;
+    let (mut from, mut end) = (args.from, u64::MAX);
     while left > 0 {
         let page = streams.read(&args.name, from).await.map_err(|it| service.explain(it))?;
-        left = left.min(page.end - page.positions.start);
+        // Positions jump at a restore, so the distance to the end is only a bound on the count.
+        end = end.min(page.end);
+        left = left.min(end.saturating_sub(page.positions.start));
         left -= print(&page, left, args.base64)?;
         from = Some(page.positions.end);
     }

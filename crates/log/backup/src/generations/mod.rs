@@ -158,6 +158,12 @@ impl Reservation {
         }
     }
 
+    /// Whether the operator has chosen a generation that this machine's notes show to be used.
+    pub fn is_against_notes(&self, cluster: ClusterId) -> bool {
+        matches!(self.choice, GenerationChoice::Unused(_))
+            && self.notes.check(self.generation, cluster).is_err()
+    }
+
     /// Whether this machine should have noted the generation as that of `cluster`, and could not.
     pub fn lacks_note(&self, cluster: ClusterId) -> bool {
         !matches!(self.choice, GenerationChoice::Forced(_))

@@ -34,9 +34,12 @@ impl Notes {
         Generation(numbers.max().unwrap_or(0))
     }
 
-    /// A folder that cannot be written to is no error, but a disk that fails is.
+    /// A folder that cannot be written to is no error, but a disk that fails is. Another cluster's note stays.
     pub fn add(&self, generation: Generation, cluster: ClusterId) -> io::Result<()> {
         let Some(folder) = &self.0 else { return Ok(()) };
+        if self.read(generation).is_some_and(|(_, owner)| owner != cluster.to_string()) {
+            return Ok(());
+        }
         let note = folder.join(generation.to_string());
         let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
         if made.and_then(|()| fs::write(&note, cluster.to_string())).is_err() {
@@ -67,6 +70,6 @@ impl Notes {
 
     fn read(&self, generation: Generation) -> Option<(PathBuf, String)> {
         let note = self.0.as_ref()?.join(generation.to_string());
-        fs::read_to_string(&note).ok().map(|owner| (note, owner))
+        fs::read_to_string(&note).ok().filter(|owner| !owner.is_empty()).map(|owner| (note, owner))
     }
 }

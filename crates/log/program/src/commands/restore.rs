@@ -93,7 +93,12 @@ pub async fn announce(reservation: &Reservation, config: &Config) {
              clients, since that restore could repeat its IDs and fencing tokens."
         ),
     }
-    if reservation.lacks_note(config.cluster) {
+    if reservation.is_against_notes(config.cluster) {
+        eprintln!(
+            "warning: this machine has restored another cluster with that generation or a later one. \
+             If that cluster has served, restore again with a higher --generation."
+        );
+    } else if reservation.lacks_note(config.cluster) {
         eprintln!(
             "It could not be noted in $XDG_STATE_HOME or ~/.local/state, so give the next restore a \
              higher --generation if those records are ever rolled back."
