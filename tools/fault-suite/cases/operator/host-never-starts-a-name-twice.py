@@ -18,7 +18,7 @@ def scenario():
         wait_for(60, cluster.is_whole, "the cluster did not start")
         add = ["member", "add", "batcher", "--address", f"{HOST}:7500", "--timeout", 15, "--name"]
         cluster.run(*add, "extra")
-        cluster.run("member", "remove", "extra")
+        cluster.run("member", "remove", "extra", "--force")
         time.sleep(3)
         shutil.rmtree(f"{cluster.dir}/{HOST}/extra")
         done = cluster.attempt(*add, "another" if CONTROL else "extra")
