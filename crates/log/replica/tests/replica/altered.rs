@@ -5,6 +5,8 @@ use std::io;
 use std::sync::Arc;
 
 use gridlog_kv::Op;
+use gridlog_machine::parts::{Parts, Transactions};
+use gridlog_machine::{Actions, Transaction};
 use gridlog_protocol::wire::message::{Hedging, Message, ToBatcher, ToReplica};
 use gridlog_protocol::wire::migration::Wanted;
 use gridlog_protocol::*;
@@ -34,6 +36,7 @@ struct Counter {
 impl StateMachine for Counter {
     const NAME: &'static str = "counter";
     const VERSION: u32 = 1;
+    const PARTS: Parts<Self> = Parts::NONE.with_transactions();
 
     fn new(_: PartitionId) -> Self {
         Counter { count: 0, digest: 0 }
@@ -76,6 +79,10 @@ impl StateMachine for Counter {
         from.read_exact(&mut bytes)?;
         Ok(Counter { count: u64::from_le_bytes(bytes), digest: u64::from_le_bytes(bytes) })
     }
+}
+
+impl Transactions for Counter {
+    fn commit(&mut self, _: Moment, _: &Transaction<'_>, _: &mut Vec<u8>, _: &mut Actions) {}
 }
 
 struct Rig {
