@@ -79,6 +79,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Fast clients](shared-streams.md) in Go, Python and `pipe`, and [a thousand watchers](many-watchers.md)
 - [A restore on more than one core](a-parallel-restore.md)
 - [One format number](one-format-number.md), and upgrading a cluster in place
+- [Format 5](format-5.md), and testing it against the real release before it
 - [Rolling upgrades](rolling-upgrades.md), shown with two real builds
 - [Counting requests, and recording orders](seeing-requests-and-orders.md)
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
@@ -102,6 +103,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The plumbing](plumbing.md): indexed rounds, cheap refusals, and why not a pool of threads, compression or fewer copies
 - [Tracing stalls](tracing-stalls.md)
 - [What format 4 and its fixes cost](cost-of-format-4.md)
+- [What format 5 and its fixes cost](cost-of-format-5.md)
 - [Cheaper checks of memory](cheaper-checks-of-memory.md): a check for each entry, and quicker audits and checkpoints
 - [Cheaper transactions](cheaper-transactions.md): short votes, the lock table, early votes, and what still costs
 - [Fewer packets and wake-ups](fewer-packets.md): corking, pauses that follow the load, what limits production settings, and naps that gained nothing
@@ -127,5 +129,6 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
 - [An independent check, from outside](outside-check.md), and [which promises held in which run](checking-the-promises.md)
 - [Checks without counted versions](checks-without-counted-versions.md): what each still catches
+- [A second reading of the tests that were changed](changed-tests.md)
 - [The gate](the-gate.md): where its time went, and chance in its tests
 - [Final checks](final-checks.md)

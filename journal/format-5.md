@@ -1,0 +1,19 @@
+# Format 5
+
+Many fixes since 0.2.0 change what a logged command does. A replica with such a fix would disagree with one without it, and with its own
+journal. So they apply only from the slot at which `gridlog upgrade finish` raises the log to format 5. The namespace asks
+`format_4::governs` wherever its rules differ.
+
+## Testing against the real release
+
+The upgrade cases used to run this release against a stand-in for the next one, built from the same source. That cannot notice a fix that
+forgets its format, since both sides have the fix. `tools/old-releases/build` now builds the earlier releases from the history, and the cases
+upgrade from the real 0.2.0. The runs with the stand-in remain, as the variant `NEXT=1`.
+
+An ordinary load reaches few of the changed rules. The case `fix-forgets-its-format` therefore sends the requests in
+`harness/changed_rules.py` to the old release, to a mixed shard and to the new release, and has each release replay the other's journal.
+A rule that nobody adds to that list is not checked.
+
+## What is not behind the format
+
+The files in which a slow disk mirrors its commits belong to one acceptor, and change no command. Release 0.2.0 runs on a folder that has them.
