@@ -11,4 +11,4 @@ and a disputed volume can still hold entries that no route reaches.
 
 **Tests.** The last two in `one_tree/uneven.rs`. The random test had missed it, since it asked that nothing be there twice, and not that nothing go missing. Every restore in those tests now checks that too.
 
-**Cost.** A newer copy in a disputed volume gets the new ID. Two copies in different disputed volumes keep one ID.
+**Cost.** A newer copy in a disputed volume gets the new ID. Copies that are all in disputed volumes keep one ID.
