@@ -26,7 +26,7 @@ def steps(job):
     )
     yield {"op": "rename", "from": f"{scratch}/out", "to": f"/results/{job}"}
     yield dict(op="delete", path=scratch)
-    yield dict(op="delete", path=f"/results/{job}", recursive=True)
+    yield dict(op="delete", path=f"/results/{job}", recursive=True, break_leases=True)
 
 
 def scenario():
