@@ -1,7 +1,7 @@
 """A small transaction on large entries is refused for ever in a split volume, and succeeds in a whole one.
 
-128 files have 4 KiB of data and nearly 4 KiB of extended attributes. One transaction of under 2 KiB exchanges them in
-pairs. It demands that this succeeds on an idle cluster. The control does not split the volume.
+128 directories have 4 KiB of data and nearly 4 KiB of extended attributes. One transaction of under 2 KiB exchanges
+them in pairs. It demands that this succeeds on an idle cluster. The control does not split the volume.
 """
 
 import base64
@@ -16,7 +16,7 @@ def scenario():
         client.mkdirs("/store")
         data, value = (base64.b64encode(b"x" * size).decode() for size in (4096, 4000))
         for path in paths:
-            client.must("create", path=path, data=data, xattrs={"user.a": value})
+            client.must("mkdir", path=path, data=data, xattrs={"user.a": value})
         if not CONTROL:
             cluster.run("split", "/store", "--at", "m")
         answer = client(
