@@ -12,7 +12,10 @@ upgrade from the real 0.2.0. The runs with the stand-in remain, as the variant `
 
 An ordinary load reaches few of the changed rules. The case `fix-forgets-its-format` therefore sends the requests in
 `harness/changed_rules.py` to the old release, to a mixed shard and to the new release, and has each release replay the other's journal.
-A rule that nobody adds to that list is not checked.
+A rule that nobody adds to that list is not checked. Of its 144 requests, 20 end otherwise after the upgrade.
+
+To see that it can fail, we made `format_4::governs` false for format 4. The first upgraded replica then refused to start, since its journal
+replayed to another state, and the case failed. That plants all the namespace's rules at once. We have not planted them one by one.
 
 ## What is not behind the format
 
