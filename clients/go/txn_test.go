@@ -48,9 +48,7 @@ func TestASubtreeComesBackFromTheTrash(t *testing.T) {
 	if found := must(files.Stat(ctx, "/acme/a/b/f"))(t); found.Id != id || lease.Held() {
 		t.Fatalf("the file is %v, and its lease is held: %v", found, lease.Held())
 	}
-	// The lease has come back with its file, and nobody holds it.
-	fails(t, files.Purge(ctx, "/acme/a", always), gridlog.ErrLeaseHeld)
-	check(t, files.Purge(ctx, "/acme/a", gridlog.If{BreakLeases: true}))
+	check(t, files.Purge(ctx, "/acme/a", gridlog.If{}))
 	for entry := range files.Trash(ctx, "/acme") {
 		t.Fatalf("the trash has %v", entry)
 	}

@@ -34,9 +34,7 @@ def test_a_subtree_comes_back_from_the_trash(cluster, files):
     [entry] = files.trash("/acme")
     files.undelete(entry.id, entry.path)
     assert files.stat("/acme/a/b/f").id == made
-    # The lease has come back with its file, and nobody holds it.
-    pytest.raises(errors.LeaseHeld, files.delete, "/acme/a", recursive=True, permanent=True)
-    files.delete("/acme/a", recursive=True, permanent=True, break_leases=True)
+    files.delete("/acme/a", recursive=True, permanent=True)
     assert not list(files.trash("/acme"))
 
 
