@@ -13,4 +13,4 @@ for the first record after the gap, so readers go on. Any other position in the 
 
 **Test.** `crates/services/stream/tests/restores.rs`.
 
-**Cost.** Positions have a gap at a restore, and `end - first` is then no count. A cluster that 0.2.0 restored makes its jump at the first append after `upgrade finish`. A stream with 2^48 records in one generation would run into the next.
+**Cost.** Positions have a gap at a restore, and `end - first` is then no count. That weakens the promises D88 and D90, as X29 records. A cluster that 0.2.0 restored makes its jump at the first append after `upgrade finish`. A stream with 2^48 records in one generation would run into the next.
