@@ -25,4 +25,19 @@ said what the test would now miss. It read the diffs and the code, and ran none 
 | The wire version | As strict for the new design | A changed meaning with no new format |
 | Four set-ups | The same verdicts | A refusal that lasts until just before its deadline (`b8f6a54a`), a pool that needs three slow rounds (`ccdf26c5`), commands that come one at a time (`3c758578`), and a bad link that a plain leader notices late |
 
-The tests that the bug fixes since 0.2.0 changed have had no second reading yet.
+## Changes that came with the bug fixes
+
+Another review read those up to `251e9b63`, also without running them. It left out files that were new since `72091f72`, and tests inside source files.
+It found no test that hides a loss of data.
+
+| Test | What it found | What we did |
+| --- | --- | --- |
+| A subtree comes back from the trash, in Go and Python | They had been bent to expect a lease that came back with no holder | Reverted. The service ends those leases |
+| The promises D88, D90 and D98 | They had been reworded, and D88 was weaker | They have their words back. X29 records the gap in a restored stream |
+| `rolled-back-records-repeat-tokens` | It had been closed on a test whose restores share a machine | It is open again for new machines, with its former test |
+| The planted bug `trim-on-a-replica-and-its-successor` | It disabled another clause than its name says | It is aimed again, and the other edit has its own name. Neither has been run since |
+| The simulator's oracle of healing, `of_grid` | In two zones it lets a column of x, x, z grow again as x, x, x | **To do:** excuse only the zone of the unseated acceptor |
+| The generator and the model of the namespace | They stop collection only by force, so no model judges an unforced stop that races with deletes | **To do:** assert that one which succeeds leaves no file owed |
+| `check_knows_of_trash` | It allows a stale flag in every test | **To do:** allow that only after an upgrade or an uneven restore |
+| The healer's test of a successor that dies | It covers only the last spare. A fault that ends every successor now uses up a spare every five minutes | **To do:** bound the attempts, and reword the planted bug `healer-drops-a-dead-successor` |
+| The Go test of collectors | No test shows that only an administrator may force a stop, though the code demands it | **To do** |
