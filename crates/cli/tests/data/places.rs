@@ -139,6 +139,22 @@ async fn a_cluster_that_descends_from_a_backup_of_release_0_1_cannot_know_its_pl
     site.refuses("restore --from copy --dir new", "places that this one does not know of");
 }
 
+/// These restores keep no notes, as if each were on a new machine.
+#[tokio::test]
+#[should_panic(expected = "rolled-back-records-repeat-tokens")]
+async fn a_generation_is_not_repeated_on_new_machines_after_its_records_were_rolled_back() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    let files = || fs::read_dir(records(&site)).unwrap().map(|it| it.unwrap().path());
+    let in_snapshot: Vec<_> = files().collect();
+    assert_eq!(restore(&site, "copy"), 1);
+    files().filter(|it| !in_snapshot.contains(it)).for_each(|it| fs::remove_file(it).unwrap());
+
+    let again = site.command("restore --from copy --dir new").output().unwrap();
+    let is_repeated = again.status.success() && generation_in(&site, "new") == 1;
+    assert!(!is_repeated, "rolled-back-records-repeat-tokens: two restores have generation 1");
+}
+
 #[tokio::test]
 async fn a_restore_from_a_copy_is_recorded_where_the_backup_was_taken() {
     let site = with_a_file().await;
