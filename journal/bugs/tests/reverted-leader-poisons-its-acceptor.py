@@ -18,7 +18,7 @@ import subprocess
 import threading
 import time
 
-from harness.case import CONTROL, main, need, say, shell, wait_for, within
+from harness.case import CONTROL, main, say, shell, wait_for, within
 from harness.cluster import SMALL, Hosts
 from harness.programs import PROGRAM
 
@@ -40,7 +40,7 @@ class VirtualMachine:
     def __init__(self, cluster, names):
         top, env = cluster.path("initramfs"), dict(os.environ, LD_LIBRARY_PATH=f"{ROOT}/usr/lib/x86_64-linux-gnu:{ROOT}/lib/x86_64-linux-gnu")
         env["QEMU_MODULE_DIR"] = f"{ROOT}/usr/lib/x86_64-linux-gnu/qemu"
-        for folder in "bin proc sys dev data".split():
+        for folder in ["bin", "proc", "sys", "dev", "data"]:
             os.makedirs(f"{top}/{folder}")
         for library in re.findall(r"(/\S+) \(", shell("ldd", PROGRAM)):
             os.makedirs(top + os.path.dirname(library), exist_ok=True)
@@ -92,7 +92,7 @@ class Bridged(Hosts):
         self.spaces = {}
         for host in SECOND, THIRD:
             self.spaces[host] = at = str(super().spawn("--net", "sleep", "1000", program="unshare").pid)
-            wait_for(5, lambda: os.readlink(f"/proc/{at}/ns/net") != os.readlink("/proc/self/ns/net"), "no namespace")
+            wait_for(5, lambda at=at: os.readlink(f"/proc/{at}/ns/net") != os.readlink("/proc/self/ns/net"), "no namespace")
             ip(f"link add to-{host} master switch type veth peer name eth0 netns {at}", f"link set to-{host} up")
             ip("link set lo up", f"addr add {host}/24 dev eth0", "link set eth0 up", at=at)
 
@@ -108,7 +108,7 @@ class Bridged(Hosts):
 
 def scenario():
     hosts = [f"{MACHINE} acceptor leader proxy", f"{SECOND} acceptor replica", f"{THIRD} acceptor replica batcher"]
-    with Bridged(*SMALL, "--lanes", 1, "--replicas", 2, hosts=hosts, settings={"patience_ms": int(os.environ.get("PATIENCE_MS", 500))}) as cluster:
+    with Bridged(*SMALL, "--lanes", 1, "--replicas", 2, hosts=hosts, settings={"patience_ms": int(os.environ.get("PATIENCE_MS", "500"))}) as cluster:
         cluster.connect()
         inside = [name for name, host in cluster.host.items() if host == MACHINE]
         acceptors, (other, resting) = cluster.named("acceptor"), cluster.named("replica")
