@@ -14,6 +14,8 @@ use crate::tolerance::{Concentration, Copies, Harm, Loss, Risks};
 pub enum Weakening {
     #[error("shard {0} would be left with one copy of its data")]
     OneCopy(ShardId),
+    #[error("shard {0} would keep only {1} copies of its data, and so tolerate fewer bad disks")]
+    FewerCopies(ShardId, usize),
     #[error("the cluster would stop serving without node {node}, which would hold {holds}")]
     ServiceAtRisk { node: String, holds: String },
     #[error("the cluster could lose data with node {node}, which would hold {holds}")]
@@ -49,7 +51,11 @@ impl Weakening {
             let (before, after) = (grown(before)?, grown(after)?);
             new_concentration(&Risks::of(&before), &Risks::of(&after))
         };
-        new_concentration(&was, &is).or_else(once_grown).map(Weakening::Concentration).or(of_a_node)
+        new_concentration(&was, &is)
+            .or_else(once_grown)
+            .map(Weakening::Concentration)
+            .or(of_a_node)
+            .or_else(|| fewer_copies(&was, &is))
     }
 }
 
@@ -68,6 +74,14 @@ fn left_with_one_copy(was: &Risks, is: &Risks) -> Option<ShardId> {
     let had_more = |shard| models_of(shard, was).iter().any(|it| was.rules[it].replicas.len() > 1);
     let single = is.rules.iter().filter(|(_, rule)| rule.replicas.len() == 1);
     single.map(|(&shard, _)| shard).find(|&shard| had_more(shard))
+}
+
+/// A shard that would lack the replicas for copies that it has now, and that trimming still asks for.
+fn fewer_copies(was: &Risks, is: &Risks) -> Option<Weakening> {
+    is.rules.iter().find_map(|(&shard, rule)| {
+        let asked = was.rules.get(&shard)?.copies.min(is.membership.most_copies_to_trim());
+        (rule.copies < asked).then_some(Weakening::FewerCopies(shard, rule.copies))
+    })
 }
 
 /// The copies that `copies` are compared with. A new shard or column must match the best there was.

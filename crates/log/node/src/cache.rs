@@ -8,7 +8,9 @@ use std::thread::{self, JoinHandle};
 
 use gridlog_cluster::audit_file;
 use gridlog_protocol::audit_trail::AuditRecord;
-use gridlog_protocol::{BackupPlaces, Context, Effect, Formats, LogFormat, Membership};
+use gridlog_protocol::{
+    BackupPlaces, Context, Effect, Formats, LogFormat, Membership, Readdressing,
+};
 use gridlog_storage::{DataDir, Location};
 
 use crate::NodeError;
@@ -24,21 +26,29 @@ pub struct Cache {
 }
 
 enum Update {
-    Membership(Arc<Membership>),
+    Membership(Arc<Membership>, Readdressing),
     Places(BackupPlaces),
     Audit(AuditRecord),
     Location(Location),
 }
 
 impl Cache {
-    /// `saved` is what the folder holds already.
-    pub fn spawn(dir: DataDir, mut saved: BackupPlaces, post: Post) -> io::Result<Cache> {
+    /// `saved` is what the folder holds already. `first` is the configuration's membership.
+    pub fn spawn(
+        dir: DataDir,
+        first: Arc<Membership>,
+        mut saved: BackupPlaces,
+        post: Post,
+    ) -> io::Result<Cache> {
         let (updates, queue) = mpsc::channel();
         let shared = Arc::new(dir);
         let dir = shared.clone();
         let thread = thread::Builder::new().name("membership".into()).spawn(move || {
             let outcome = queue.iter().try_for_each(|update| match update {
-                Update::Membership(latest) => dir.cache_membership(&latest),
+                Update::Membership(latest, edits) => {
+                    dir.cache_membership(&latest)?;
+                    forget_logged_zone_edits(&dir, &first, &edits)
+                }
                 Update::Audit(record) => {
                     if let Err(error) = audit_file::append(dir.fs().path(), &record) {
                         tracing::warn!(%error, "could not save an audit record");
@@ -83,8 +93,9 @@ impl Cache {
         Ok(())
     }
 
-    pub fn keep(&self, membership: Arc<Membership>) {
-        self.send(Update::Membership(membership));
+    /// `edits` are those that have not lapsed by this membership.
+    pub fn keep(&self, membership: Arc<Membership>, edits: Readdressing) {
+        self.send(Update::Membership(membership, edits));
     }
 
     /// Posts [`News::PlacesSaved`] if any of them is new.
@@ -105,6 +116,20 @@ impl Cache {
     fn send(&self, update: Update) {
         // If the thread has gone, its reason is in the inbox.
         _ = self.updates.as_ref().map(|updates| updates.send(update));
+    }
+}
+
+/// The folder has an edited zone's old value until the edit has been logged. If that stayed, the next
+/// start would make the edit again, or take a further edit for one of the old value.
+fn forget_logged_zone_edits(
+    dir: &DataDir,
+    first: &Membership,
+    edits: &Readdressing,
+) -> io::Result<()> {
+    let seen = edits.without_edited_zones(first);
+    match dir.first_membership()? {
+        Some(saved) if saved != seen && saved != *first => dir.keep_first_membership(&seen),
+        _ => Ok(()),
     }
 }
 

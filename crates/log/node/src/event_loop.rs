@@ -265,7 +265,7 @@ impl EventLoop {
         let cx = &self.edge.host.cx;
         // If the name has gone to a new member, the next start must not take this disk for its.
         if membership.id_of(&self.member.name).is_none_or(|named| named == cx.me) {
-            self.cache.keep(membership.clone());
+            self.cache.keep(membership.clone(), cx.readdressing.clone());
         }
         match membership.nodes.get(&cx.me) {
             Some(member) if member.address != self.member.address && !self.is_pinned => {

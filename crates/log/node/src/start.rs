@@ -164,7 +164,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         resume,
         unsaved_location,
         executor: executor.map_err(NodeError::Replica)?,
-        cache: Cache::spawn(dir, places, post)?,
+        cache: Cache::spawn(dir, config.first.clone(), places, post)?,
     })
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use anyhow::{Context, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
-use gridlog_cluster::hosts::{self, host_key, split_address};
+use gridlog_cluster::hosts::{self, split_address};
 use gridlog_cluster::{Config, certificates, is_local, zone_of_host};
 use gridlog_protocol::membership::Repair;
 use gridlog_protocol::{Member, Membership, NodeId, Role};
@@ -52,11 +52,11 @@ pub async fn replace(
     config: &Config,
 ) -> anyhow::Result<()> {
     let new = host(new).map_err(anyhow::Error::msg)?;
+    let membership = operator.membership().await?;
     ensure!(
-        host_key(old) != host_key(&new),
+        membership.machine_key(old) != membership.machine_key(&new),
         "a machine that keeps its name needs only to be started"
     );
-    let membership = operator.membership().await?;
     let nodes = nodes_on(&membership, old)?;
     // A refusal at the last step would leave the twins behind.
     let (mut twins, mut outcome) = (Vec::new(), Membership::clone(&membership));
@@ -172,7 +172,10 @@ fn twin_name(now: &Membership, node: NodeId) -> String {
 }
 
 fn nodes_on(membership: &Membership, host: &str) -> anyhow::Result<Vec<NodeId>> {
-    let here = membership.nodes.iter().filter(|(_, it)| host_key(it.host()) == host_key(host));
+    let here = membership
+        .nodes
+        .iter()
+        .filter(|(_, it)| membership.machine_key(it.host()) == membership.machine_key(host));
     let nodes = Vec::from_iter(here.map(|(&id, _)| id));
     ensure!(
         !nodes.is_empty(),
@@ -227,7 +230,10 @@ async fn add_on(
 /// The first two that no member on `host` has, from the cluster's lowest up.
 fn unused_ports(membership: &Membership, host: &str) -> Vec<u16> {
     let lowest = membership.nodes.values().flat_map(ports_of).min().unwrap_or(1);
-    let here = membership.nodes.values().filter(|it| host_key(it.host()) == host_key(host));
+    let here = membership
+        .nodes
+        .values()
+        .filter(|it| membership.machine_key(it.host()) == membership.machine_key(host));
     let used = Vec::from_iter(here.flat_map(ports_of));
     (lowest..=u16::MAX).filter(|port| !used.contains(port)).take(2).collect()
 }
