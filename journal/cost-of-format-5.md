@@ -2,6 +2,7 @@
 
 **A write takes about half a millisecond longer at a moderate load. The highest rate that holds, and the CPU for each operation, did not change.**
 The likely cause is that a vote now waits for [a second sync](bugs/damaged-last-commit-passes-for-torn.md). We timed the fixes together, so that is not shown here.
+Slower disks pay more: that page has a lone write going from about 10 to 18 ms with syncs of 5 ms.
 
 ## Method
 

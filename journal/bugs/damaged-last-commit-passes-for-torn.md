@@ -34,6 +34,6 @@ The machine was busy, and the new program was a development build, so the first 
 | --- | --- | --- |
 | Nothing | 3.9, 6.6, 2.5 | 7.8, 3.7, 4.3 |
 | 5 ms | 10.1, 10.8, 8.9 | 21.6, 18.2, 16.4 |
-| 100 ms | 202, 203, 201 | 287, 306, 281 |
+| 100 ms, before slow disks had mirrors | 202, 203, 201 | 287, 306, 281 |
 
 **What remains.** Damage to both the last commit and its mark or mirror still passes for a torn write. A start writes the newer mark again, so a power cut or a failed sync at that moment can be one of those two faults.
