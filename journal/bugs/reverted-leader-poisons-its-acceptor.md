@@ -4,7 +4,7 @@
 
 **How it showed.** An independent test of the votes reverted an emulated machine that had the leader, a proxy and an acceptor, and kept its network down
 for 2 s. All three nodes then found out, and started again. A replica that had been stopped caught up from that acceptor, and served about 100
-acknowledged files with other IDs. The replicas then found that they differed. It showed in 2 runs of 2, and not with a pause in place of the revert.
+acknowledged files with other IDs. The replicas then found that they differed. It showed in 3 runs of 3 with `patience_ms = 500`, in 1 of 6 at the default, and not with a pause in place of the revert.
 [The script](tests/reverted-leader-poisons-its-acceptor.py) needs QEMU, so it is not in the fault suite.
 
 **Cause, from reading the code.** Before any peer's echo arrives, the three nodes talk over connections that were reverted with them. The leader gives out
