@@ -39,13 +39,13 @@ mod session;
 mod summing;
 mod transaction;
 
-pub use feed::{DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST};
+pub use feed::{DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, LoadingFeed};
 pub use global::GlobalState;
 pub use gridlog_protocol::log_format::{
     MAX_KEPT_RESULT_BYTES, MAX_KEPT_RESULTS, MAX_LOCK_QUEUE_COMMANDS,
 };
 pub use index::{RecordId, RecordIndex, SlotIndex};
-pub use lane::{Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
+pub use lane::{Compaction, Lane, LaneConfig, Leftovers, ReadLimits, lane_of};
 pub use migration::memory_budget::MemoryBudget;
 pub use migration::pending::Backlog;
 pub use output::Output;

@@ -10,6 +10,8 @@ pub struct Measurement {
     /// How many more positions the cluster's generation has.
     pub positions_left: u64,
     pub usage: Usage,
+    /// What deletes may add. The accounts in `usage` include it, and its total does not.
+    pub reserved_bytes: u64,
     pub clients: Box<ClientMemory>,
     /// The memory reports for this shard that were in the log at that point.
     pub logged: ShardMemory,

@@ -1,8 +1,9 @@
 //! The one encoding used on the wire and on disk.
 
+use std::io::{self, Write};
 use std::marker::PhantomData;
 
-use postcard::ser_flavors::Flavor;
+use postcard::ser_flavors::{Flavor, Size};
 use serde::{Deserialize, Serialize};
 
 /// Bytes that do not decode as what they should be.
@@ -19,6 +20,17 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 #[inline]
 pub fn append<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Append(bytes)).expect("a vector takes any value");
+}
+
+/// The length of the value's encoding.
+pub fn encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, Size::default()).expect("any value has a size")
+}
+
+/// Encodes a large value without holding all of its encoding in memory.
+pub fn write<T: Serialize + ?Sized>(value: &T, to: &mut dyn Write) -> io::Result<()> {
+    let stream = Stream { buffer: Vec::new(), to, written: Ok(()) };
+    postcard::serialize_with_flavor(value, stream).expect("a stream takes any value")
 }
 
 /// Decodes a value that fills `bytes` exactly.
@@ -98,5 +110,46 @@ impl Flavor for Append<'_> {
 
     fn finalize(self) -> postcard::Result<()> {
         Ok(())
+    }
+}
+
+const STREAM_BUFFER_BYTES: usize = 32 << 10;
+
+/// Keeps the writer's first error, which postcard's own writer would replace with one of its own.
+struct Stream<'a> {
+    buffer: Vec<u8>,
+    to: &'a mut dyn Write,
+    written: io::Result<()>,
+}
+
+impl Stream<'_> {
+    #[inline]
+    fn drain_from(&mut self, least_bytes: usize) {
+        if self.buffer.len() >= least_bytes {
+            if self.written.is_ok() {
+                self.written = self.to.write_all(&self.buffer);
+            }
+            self.buffer.clear();
+        }
+    }
+}
+
+impl Flavor for Stream<'_> {
+    type Output = io::Result<()>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        Append(&mut self.buffer).try_push(byte)
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.drain_from(STREAM_BUFFER_BYTES);
+        Append(&mut self.buffer).try_extend(bytes)
+    }
+
+    fn finalize(mut self) -> postcard::Result<io::Result<()>> {
+        self.drain_from(0);
+        Ok(self.written)
     }
 }

@@ -98,6 +98,8 @@ pub struct Round {
     pub has_deferred_reads: bool,
     /// A peer whose writes this replica answers as well as its own.
     pub also_answers_for: Option<NodeId>,
+    /// The size of the state at the last measurement.
+    pub state_bytes: u64,
 }
 
 impl Round {

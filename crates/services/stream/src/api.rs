@@ -55,6 +55,11 @@ pub enum Op<'a> {
     List {
         after: Option<&'a str>,
     },
+    /// Has any one partition forget the deleted streams of the volume that the request names, or of all
+    /// volumes if that is empty. New streams there start at the highest of their ends. It needs format 5.
+    Forget,
+    /// Asks any one partition how many streams that would forget.
+    CountDeleted,
 }
 
 /// How much a stream keeps.
@@ -126,6 +131,8 @@ pub enum Answer<'a> {
         streams: &'a [u8],
         more_after: Option<&'a str>,
     },
+    /// A number of deleted streams.
+    Count(u64),
 }
 
 /// Why the service refused a request. The request has changed nothing.
@@ -168,7 +175,9 @@ pub enum Rejection {
     #[error("one append may have at most {MAX_BATCH_BYTES} bytes; send the records in several")]
     #[strum(serialize = "too_large")]
     BatchTooLarge,
-    #[error("the stream's shard is short of memory; trim its streams, or give it more")]
+    #[error(
+        "the stream's shard is short of memory; trim its streams, forget deleted ones, or give it more"
+    )]
     NoSpace,
     #[error("the stream has been deleted; an append makes it again, from position {end}")]
     #[strum(serialize = "not_found")]
@@ -181,8 +190,12 @@ impl<'a> Request<'a> {
     }
 
     pub fn checked(self) -> Result<Request<'a>, Rejection> {
-        let is_name = (usize::from(!self.is_list())..=MAX_NAME_BYTES).contains(&self.stream.len())
+        let is_name = (usize::from(!self.is_for_any_partition())..=MAX_NAME_BYTES)
+            .contains(&self.stream.len())
             && !self.stream.contains(char::is_control);
+        if self.is_about_deleted() && self.stream.contains('/') {
+            return Err(Rejection::Invalid);
+        }
         if is_name { Ok(self) } else { Err(Rejection::BadName) }
     }
 
@@ -191,16 +204,20 @@ impl<'a> Request<'a> {
     }
 
     pub fn is_read(&self) -> bool {
-        matches!(self.op, Op::Read { .. } | Op::Info | Op::List { .. })
+        matches!(self.op, Op::Read { .. } | Op::Info | Op::List { .. } | Op::CountDeleted)
     }
 
     /// Whether it may be sent to `partition`.
     pub fn belongs_in(&self, partition: PartitionId) -> bool {
-        self.is_list() || partition == self.partition()
+        self.is_for_any_partition() || partition == self.partition()
     }
 
-    fn is_list(&self) -> bool {
-        matches!(self.op, Op::List { .. })
+    fn is_for_any_partition(&self) -> bool {
+        matches!(self.op, Op::List { .. }) || self.is_about_deleted()
+    }
+
+    pub(crate) fn is_about_deleted(&self) -> bool {
+        matches!(self.op, Op::Forget | Op::CountDeleted)
     }
 }
 

@@ -50,8 +50,8 @@ impl Error {
 /// append, and puts all the records that have come meanwhile into the next [`Batch`].
 #[derive(Clone, Debug)]
 pub struct Streams {
-    client: Client,
-    numbered: Option<(Identity, Seq)>,
+    pub(crate) client: Client,
+    pub(crate) numbered: Option<(Identity, Seq)>,
 }
 
 impl Streams {

@@ -18,6 +18,7 @@
 
 pub mod api;
 mod batch;
+mod blocks;
 mod client;
 mod listing;
 mod numbering;

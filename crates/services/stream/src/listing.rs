@@ -1,6 +1,6 @@
-//! Listing streams. A name decides its stream's partition, so a list asks every partition.
+//! Listing streams, and forgetting deleted ones. A name decides its stream's partition, so both ask every partition.
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_machine::{PartitionId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,26 @@ impl Streams {
             }
         }
         Ok((page, last.checked_add(1).map(start_of)))
+    }
+
+    /// Frees what is kept of the deleted streams of a volume, or of all volumes if that is empty, and
+    /// says how many there were. A new stream of the volume may then start at a position above 0,
+    /// since no name may give out a position twice.
+    pub async fn forget_deleted(&self, volume: &str) -> Result<u64, Error> {
+        // Each partition takes a write of its own, so no one number can serve.
+        let streams = &Streams { numbered: None, ..self.clone() };
+        let count = async |partition, op| match decode(
+            &streams.send_to(partition, Request { stream: volume, op }).await?,
+        )? {
+            Answer::Count(count) => Ok(count),
+            _ => Err(Error::Unreadable),
+        };
+        let forget = async |partition| match count(partition, Op::CountDeleted).await? {
+            0 => Ok(0),
+            _ => count(partition, Op::Forget).await,
+        };
+        let counts = stream::iter(0..=u16::MAX).map(|id| forget(PartitionId(id)));
+        counts.buffer_unordered(READS_AT_ONCE).try_fold(0, async |sum, it| Ok(sum + it)).await
     }
 
     /// One answer of one partition, and the place after it.

@@ -16,14 +16,15 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::batch::{Record, unpack};
+use crate::blocks::{BLOCK_BYTES, Blocks};
 
 /// A chunk is no larger than this, unless it has one record. A read scans at most two chunks to find
 /// its ends, and the first append after a clone copies one. It is part of the stored format.
 pub const CHUNK_BYTES: usize = 16 << 10;
 /// About what a chunk takes beside its bytes: its fields, and its node in the tree.
-const CHUNK_OVERHEAD_BYTES: u64 = 160;
-/// A chunk's checksum is a sum over blocks of this size, so that an append hashes only the last again.
-const BLOCK_BYTES: usize = 1 << 10;
+const CHUNK_OVERHEAD_BYTES: u64 = 256;
+/// A search scans at most this many records, however small they are.
+const RECORDS_PER_SHORTCUT: u64 = 256;
 const FAULT: &str = "a chunk of a stream does not match its checksum or its key";
 
 /// A place between two records: how many records come before it, and how many packed bytes.
@@ -34,8 +35,8 @@ pub struct Mark {
 }
 
 impl Mark {
-    fn after(self, record: Record<'_>) -> Mark {
-        Mark { position: self.position + 1, offset: self.offset + record.packed.len() as u64 }
+    fn after(self, packed_bytes: usize) -> Mark {
+        Mark { position: self.position + 1, offset: self.offset + packed_bytes as u64 }
     }
 }
 
@@ -43,10 +44,13 @@ impl Mark {
 struct Chunk {
     start: Mark,
     end: Mark,
-    packed: Vec<u8>,
+    packed: Blocks,
+    /// Where each run of [`RECORDS_PER_SHORTCUT`] records ends in `packed`.
+    shortcuts: Vec<u16>,
     /// The wrapping sum of its records' hashes, each seeded with its position.
     digest: u64,
-    /// Of its marks and its bytes. The digest would take far longer to check if the records are small.
+    /// A sum over its marks and its blocks, so that an append hashes only the last block again. The digest
+    /// would take far longer to check if the records are small.
     checksum: u64,
 }
 
@@ -58,15 +62,17 @@ impl Default for Chunk {
 
 impl Chunk {
     fn empty(at: Mark) -> Chunk {
-        Chunk { start: at, end: at, packed: Vec::new(), digest: 0, checksum: checksum(&(at, at)) }
+        let (packed, shortcuts) = Default::default();
+        let chunk = Chunk { start: at, end: at, packed, shortcuts, digest: 0, checksum: 0 };
+        Chunk { checksum: chunk.sum_from(0), ..chunk }
     }
 
     /// The part of the checksum that covers the marks, and the blocks from the one with byte `index` on.
     fn sum_from(&self, index: usize) -> u64 {
         let first = index / BLOCK_BYTES;
-        let blocks = self.packed[first * BLOCK_BYTES..].chunks(BLOCK_BYTES).zip(first as u64..);
+        let blocks = self.packed.pieces(first * BLOCK_BYTES..self.packed.len()).zip(first as u64..);
         let hashes = blocks.map(|(block, number)| xxh3_64_with_seed(block, number));
-        hashes.fold(checksum(&(self.start, self.end)), u64::wrapping_add)
+        hashes.fold(checksum(&(self.start, self.end, &self.shortcuts)), u64::wrapping_add)
     }
 
     fn checked(&self) -> &Chunk {
@@ -78,21 +84,47 @@ impl Chunk {
 
     #[inline]
     fn push(&mut self, record: Record<'_>) {
-        self.packed.extend_from_slice(record.packed);
+        self.packed.extend(record.packed);
         self.digest = self.digest.wrapping_add(xxh3_64_with_seed(record.packed, self.end.position));
-        self.end = self.end.after(record);
+        self.end = self.end.after(record.packed.len());
+        if (self.end.position - self.start.position).is_multiple_of(RECORDS_PER_SHORTCUT) {
+            self.shortcuts.push(self.packed.len() as u16);
+        }
     }
 
     /// The part of the chunk that lies between two marks, which may be outside it.
-    fn between(&self, from: Mark, to: Mark) -> &[u8] {
+    fn between(&self, from: Mark, to: Mark) -> impl Iterator<Item = &[u8]> {
         let index = |mark: Mark| {
             (mark.offset.saturating_sub(self.start.offset) as usize).min(self.packed.len())
         };
-        &self.packed[index(from)..index(to)]
+        self.packed.pieces(index(from)..index(to))
+    }
+
+    /// The mark after the record that begins at `mark`. The record's length may lie in two blocks.
+    #[inline]
+    fn next(&self, mark: Mark) -> Option<Mark> {
+        let (index, mut length) = (mark.offset.checked_sub(self.start.offset)? as usize, 0);
+        for place in 0..size_of::<u64>() + 2 {
+            let byte = self.packed.get(index + place)?;
+            length |= usize::from(byte & 0x7f) << (7 * place);
+            if byte < 0x80 {
+                return (length <= self.packed.len()).then(|| mark.after(place + 1 + length));
+            }
+        }
+        None
+    }
+
+    /// The marks from which a search may begin, in order.
+    fn starts(&self) -> impl Iterator<Item = Mark> {
+        let offsets = [0].into_iter().chain(self.shortcuts.iter().copied());
+        offsets.zip(0..).map(|(offset, runs)| Mark {
+            position: self.start.position + runs * RECORDS_PER_SHORTCUT,
+            offset: self.start.offset + u64::from(offset),
+        })
     }
 
     fn size_bytes(&self) -> u64 {
-        CHUNK_OVERHEAD_BYTES + self.packed.capacity() as u64
+        CHUNK_OVERHEAD_BYTES + self.packed.size_bytes() + 2 * self.shortcuts.capacity() as u64
     }
 }
 
@@ -137,13 +169,11 @@ impl Records {
         let mut summed_bytes = tail.packed.len();
         tail.checksum = tail.checksum.wrapping_sub(tail.sum_from(summed_bytes));
         for record in unpack(packed) {
-            if tail.packed.len() + record.packed.len() > CHUNK_BYTES && !tail.packed.is_empty() {
+            if tail.packed.len() + record.packed.len() > CHUNK_BYTES && tail.packed.len() > 0 {
                 tail.checksum = tail.checksum.wrapping_add(tail.sum_from(summed_bytes));
-                // The copy takes no more memory than it needs, and the tail's buffer stays in the cache.
-                let full = tail.clone();
-                tail.packed.clear();
-                tail.packed.shrink_to(2 * CHUNK_BYTES);
-                (tail.start, tail.digest, tail.checksum, summed_bytes) = (tail.end, 0, 0, 0);
+                let mut full = std::mem::replace(tail, Chunk::empty(tail.end));
+                full.packed.shrink_to_fit();
+                (tail.checksum, summed_bytes) = (0, 0);
                 self.sealed_digest = self.sealed_digest.wrapping_add(full.digest);
                 self.sealed_size_bytes += full.size_bytes();
                 self.sealed.insert_mut(full.end.position, full);
@@ -194,7 +224,13 @@ impl Records {
     pub fn between(&self, from: Mark, to: Mark) -> impl Iterator<Item = &[u8]> {
         let chunks = self.chunks_from(from.position);
         let chunks = chunks.take_while(move |chunk| chunk.start.position < to.position);
-        chunks.map(move |chunk| chunk.checked().between(from, to))
+        chunks.flat_map(move |chunk| chunk.checked().between(from, to))
+    }
+
+    /// The bytes of each chunk that has a record.
+    pub fn chunks(&self) -> impl Iterator<Item = &Blocks> {
+        let chunks = self.chunks_from(self.held_from().position);
+        chunks.map(|chunk| &chunk.checked().packed).filter(|packed| packed.len() > 0)
     }
 
     pub fn digest(&self) -> u64 {
@@ -209,9 +245,9 @@ impl Records {
     pub fn is_sound(&self) -> bool {
         let (mut again, mut digest) = (Chunk::empty(self.held_from()), 0u64);
         for chunk in self.sealed.values().chain([&*self.tail]) {
-            again.packed.clear();
-            (again.start, again.digest) = (again.end, 0);
-            unpack(&chunk.packed).for_each(|record| again.push(record));
+            again = Chunk::empty(again.end);
+            let packed = Vec::from_iter(chunk.packed.pieces(0..chunk.packed.len())).concat();
+            unpack(&packed).for_each(|record| again.push(record));
             again.checksum = again.sum_from(0);
             if again != *chunk {
                 return false;
@@ -237,12 +273,14 @@ impl Records {
     /// Both are the end if no mark is past it.
     fn search(&self, from: Mark, is_past: impl Fn(Mark) -> bool) -> [Mark; 2] {
         if let Some(chunk) = self.chunks_from(from.position).find(|chunk| is_past(chunk.end)) {
-            let mut mark = if from.position > chunk.start.position { from } else { chunk.start };
-            for record in unpack(chunk.checked().between(mark, chunk.end)) {
-                if is_past(mark.after(record)) {
-                    return [mark, mark.after(record)];
+            let start = chunk.checked().starts().take_while(|&it| !is_past(it)).last();
+            let start = start.unwrap_or(chunk.start);
+            let mut mark = if from.position > start.position { from } else { start };
+            while let Some(next) = chunk.next(mark) {
+                if is_past(next) {
+                    return [mark, next];
                 }
-                mark = mark.after(record);
+                mark = next;
             }
         }
         [self.end(); 2]
@@ -265,8 +303,8 @@ mod tests {
         let sound = records(1000);
         assert!(sound.is_sound());
         let [mut in_tail, mut in_sealed] = [sound.clone(), sound];
-        Arc::make_mut(&mut in_tail.tail).packed[5] ^= 1;
-        in_sealed.sealed.get_mut(&512).unwrap().packed[64] ^= 1;
+        Arc::make_mut(&mut in_tail.tail).packed.flip(5, 1);
+        in_sealed.sealed.get_mut(&512).unwrap().packed.flip(64, 1);
         assert!(!in_tail.is_sound() && !in_sealed.is_sound());
     }
 
@@ -281,9 +319,9 @@ mod tests {
     #[test]
     fn no_page_is_read_from_an_altered_chunk_without_a_report_even_after_an_append() {
         let alterations: [fn(&mut Records); 5] = [
-            |it| *Arc::make_mut(&mut it.tail).packed.last_mut().unwrap() ^= 1,
-            |it| it.sealed.get_mut(&512).unwrap().packed[0] ^= 64,
-            |it| it.sealed.get_mut(&768).unwrap().packed[70] ^= 1,
+            |it| Arc::make_mut(&mut it.tail).packed.flip((1000 - 768) * 64 - 1, 1),
+            |it| it.sealed.get_mut(&512).unwrap().packed.flip(0, 64),
+            |it| it.sealed.get_mut(&768).unwrap().packed.flip(70, 1),
             |it| it.sealed.get_mut(&768).unwrap().start.position ^= 1 << 20,
             |it| {
                 let chunk = it.sealed[&512].clone();
@@ -297,6 +335,17 @@ mod tests {
             assert_eq!(page(&records), None, "alteration {index}");
             records.append(Batch::of(vec![[8; 63]; 100]).unwrap().packed());
             assert_eq!(page(&records), None, "alteration {index}, after an append");
+        }
+    }
+
+    #[test]
+    fn a_search_among_tiny_records_begins_near_its_goal() {
+        let mut records = Records::default();
+        records.append(Batch::of(vec![[]; 40_000]).unwrap().packed());
+        for position in (0..40_000).step_by(51) {
+            assert_eq!(records.mark_at(position), Mark { position, offset: position });
+            let mut starts = records.chunks_from(position).next().unwrap().starts();
+            assert!(starts.any(|it| (it.position..it.position + 256).contains(&position)));
         }
     }
 

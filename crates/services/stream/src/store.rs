@@ -1,10 +1,12 @@
 //! One partition of the service: the streams whose names hash to it.
 
+mod tombstones;
+
 use std::io;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use gridlog_machine::checked::Checked;
-use gridlog_machine::parts::{Costs, Labels, Parts};
+use gridlog_machine::parts::{Costs, Labels, Parts, Reclaiming};
 use gridlog_machine::{
     Growth, LogFormat, MAX_COMMAND_BYTES, Moment, PartitionId, StateMachine, alteration, codec,
 };
@@ -20,12 +22,14 @@ use crate::numbering::Numbering;
 use crate::records::{Mark, Records};
 
 /// About what a stream takes beside its name and its records.
-const STREAM_OVERHEAD_BYTES: u64 = 192;
+const STREAM_OVERHEAD_BYTES: u64 = 288;
 /// Finding the ends of a page means a scan of two chunks, which takes about as long as this many
 /// lookups when records have 64 bytes.
 const LOOKUPS_IN_A_READ: usize = 32;
 /// The answer to a list looks at this many streams at most, so that it costs no more than a read.
 const STREAMS_IN_A_LISTING: usize = 32;
+/// A partition with more tombstones than this stays in memory, since each read would restore them all.
+const MOST_DORMANT_TOMBSTONES: usize = 64;
 /// In a checkpoint, this follows the header of a stream that has been deleted.
 const DELETED: &[u8] = &[1];
 /// Before that, this and a [`Numbering`] follow the header of a stream whose positions have jumped.
@@ -66,7 +70,7 @@ struct Header<'a> {
 impl StateMachine for Store {
     const NAME: &'static str = "stream";
     const VERSION: u32 = 1;
-    const PARTS: Parts<Self> = Parts::NONE.with_costs().with_labels();
+    const PARTS: Parts<Self> = Parts::NONE.with_costs().with_reclaiming().with_labels();
 
     fn new(partition: PartitionId) -> Store {
         let partition = Checked::new(partition);
@@ -74,7 +78,11 @@ impl StateMachine for Store {
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
-        let answer = self.own(command).and_then(|request| self.write(request, at));
+        // Format 4 did not know these, and so did not judge their names.
+        let is_unknown = at.format < LogFormat::V5
+            && codec::decode::<Request>(command).is_ok_and(|it| it.is_about_deleted());
+        let request = if is_unknown { Err(Rejection::Invalid) } else { self.own(command) };
+        let answer = request.and_then(|request| self.write(request, at));
         codec::append(&answer.unwrap_or_else(Answer::Rejected), result);
     }
 
@@ -104,7 +112,10 @@ impl StateMachine for Store {
                 codec::append(numbering, &mut piece);
             }
             write_piece(&[&piece, mark].concat(), to)?;
-            records.between(held_from, end).try_for_each(|chunk| write_piece(chunk, to))?;
+            for chunk in records.chunks() {
+                to.write_all(&(chunk.len() as u32).to_le_bytes())?;
+                chunk.pieces(0..chunk.len()).try_for_each(|piece| to.write_all(piece))?;
+            }
         }
         Ok(())
     }
@@ -178,6 +189,13 @@ impl Costs for Store {
     }
 }
 
+impl Reclaiming for Store {
+    fn is_dormant(&self) -> bool {
+        self.streams.size() <= MOST_DORMANT_TOMBSTONES
+            && self.streams.values().all(|it| it.is_deleted)
+    }
+}
+
 /// All the streams of a volume run out of memory as one, or a tenant could pass for many small ones.
 fn account(stream: &str) -> PartitionId {
     PartitionId::of(volume_of(stream).as_bytes())
@@ -210,6 +228,7 @@ impl Store {
         match request.op {
             Op::Append { if_end, packed } => {
                 let mut first = admit(before, if_end, packed, may_grow)?;
+                self.recall(name);
                 self.change(name, |stream| first = stream.append(packed, at));
                 Ok(Answer::Appended { first })
             }
@@ -219,8 +238,11 @@ impl Store {
                     records.trim(records.mark_at(index.max(records.first().position)));
                 })))
             }
-            Op::Retain { .. } if before.is_none() && !may_grow => Err(Rejection::NoSpace),
+            Op::Retain { .. } if !may_grow && self.stored(name).is_none() => {
+                Err(Rejection::NoSpace)
+            }
             Op::Retain { max_bytes, when_full } => {
+                self.recall(name);
                 Ok(Answer::Info(self.change(name, |Stream { retention, .. }| {
                     retention.max_bytes = max_bytes.unwrap_or(retention.max_bytes);
                     retention.when_full = when_full.unwrap_or(retention.when_full);
@@ -235,14 +257,24 @@ impl Store {
                     stream.records.trim(stream.records.end());
                     (stream.retention, stream.is_deleted) = (Retention::DEFAULT, true);
                 });
+                if at.format >= LogFormat::V5 {
+                    self.shorten_tombstone(name, end);
+                }
                 Ok(Answer::Deleted)
             }
-            Op::Read { .. } | Op::Info | Op::List { .. } => Err(Rejection::Invalid),
+            Op::Forget => Ok(Answer::Count(self.forget(name))),
+            Op::Read { .. } | Op::Info | Op::List { .. } | Op::CountDeleted => {
+                Err(Rejection::Invalid)
+            }
         }
     }
 
-    /// Looks a stream up, and [reports](alteration) if the answer may come from altered memory.
     fn get(&self, name: &str) -> Option<&Stream> {
+        self.stored(name).or_else(|| self.tombstone_of(name))
+    }
+
+    /// Looks a key up, and [reports](alteration) if the answer may come from altered memory.
+    fn stored(&self, name: &str) -> Option<&Stream> {
         let found = self.streams.get(name);
         match found {
             Some(stream) => stream.check(name),
@@ -298,6 +330,17 @@ impl Store {
         info
     }
 
+    fn remove(&mut self, name: &str) {
+        let Some((digest, bytes)) = self.stored(name).map(|it| (it.digest(), it.size_bytes()))
+        else {
+            return;
+        };
+        self.streams.remove_mut(name);
+        self.digest = self.digest.wrapping_sub(digest);
+        *self.bytes_of_account(name) -= STREAM_OVERHEAD_BYTES + name.len() as u64 + bytes;
+        self.bytes_by_account.retain(|&(_, bytes)| bytes > 0);
+    }
+
     fn bytes_of_account(&mut self, stream: &str) -> &mut u64 {
         let (account, all) = (account(stream), &mut self.bytes_by_account);
         let index = all.binary_search_by_key(&account, |&(it, _)| it).unwrap_or_else(|index| {
@@ -308,17 +351,24 @@ impl Store {
     }
 
     fn answer(&self, request: Request<'_>, result: &mut Vec<u8>) -> Result<(), Rejection> {
-        let stream = self.find(request.stream);
+        let stream = || self.find(request.stream);
         match request.op {
-            Op::Read { from, max_bytes } => stream?.read(from, max_bytes, result),
-            Op::Info => stream.map(|it| codec::append(&Answer::Info(it.info()), result)),
+            Op::Read { from, max_bytes } => stream()?.read(from, max_bytes, result),
+            Op::Info => stream().map(|it| codec::append(&Answer::Info(it.info()), result)),
             Op::List { after } => {
                 self.list(request.stream, after, result);
                 Ok(())
             }
-            Op::Append { .. } | Op::Trim { .. } | Op::Retain { .. } | Op::Delete { .. } => {
-                Err(Rejection::Invalid)
+            Op::CountDeleted => {
+                let count = self.tombstones_in(request.stream).len() as u64;
+                codec::append(&Answer::Count(count), result);
+                Ok(())
             }
+            Op::Append { .. }
+            | Op::Trim { .. }
+            | Op::Retain { .. }
+            | Op::Delete { .. }
+            | Op::Forget => Err(Rejection::Invalid),
         }
     }
 

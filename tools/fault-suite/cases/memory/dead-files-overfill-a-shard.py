@@ -2,7 +2,7 @@
 
 The files have short names, as numbered chunks do. The shard's state must stay within its limit and the
 grace of 32 MiB, and a tiny volume of another tenant must still be able to create a file.
-CONTROL=1 leaves collection off. LIMIT_MIB sets the limit.
+CONTROL=1 leaves collection off. LATE=1 turns it on only when the volume has most of its files. LIMIT_MIB sets the limit.
 """
 
 import os
@@ -14,6 +14,7 @@ from harness.programs import peak_mib
 
 LIMIT_MIB = int(os.environ.get("LIMIT_MIB", 48))
 GRACE_MIB = 32
+IS_LATE = os.environ.get("LATE") == "1"
 
 
 def scenario():
@@ -24,6 +25,10 @@ def scenario():
         ask = cluster.client()
         for path in "/big", "/big/tree", "/small":
             ask.must("mkdir", path=path)
+        for part in range(1000 * IS_LATE):
+            cluster.load([f"/big/tree/early-{part}/{d}/{f}" for d in range(100) for f in range(1000)])
+            if state_mib() > LIMIT_MIB * 3 // 4:
+                break
         if not CONTROL:
             ask.must("collect_set", path="/big", on=True)
         for part in range(1000):

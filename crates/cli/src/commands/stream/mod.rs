@@ -73,7 +73,23 @@ enum Order {
         #[arg(long, value_name = "POSITION")]
         if_end: Option<u64>,
     },
+    /// Free the memory that deleted streams keep, and print how many there were
+    ///
+    /// No name gives out a position twice, so a new stream of the volume may then start above 0.
+    Forget {
+        /// The part of the streams' names before the first `/`
+        #[arg(required_unless_present = "all", value_parser = volume)]
+        volume: Option<String>,
+        /// The deleted streams of every volume
+        #[arg(long, conflicts_with = "volume")]
+        all: bool,
+    },
     Bench(bench::Args),
+}
+
+fn volume(name: &str) -> Result<String, &'static str> {
+    let is_volume = !name.is_empty() && !name.contains('/');
+    is_volume.then(|| name.into()).ok_or("a volume's name is not empty, and has no `/`")
 }
 
 fn when_full() -> impl TypedValueParser<Value = WhenFull> {
@@ -155,6 +171,16 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
             Ok(io::stdout().write_all(lines.collect::<String>().as_bytes())?)
         }
         Order::Delete { name, if_end } => service.ask(async |it| it.delete(&name, if_end).await),
+        Order::Forget { volume, .. } => service.with_client(async |it| {
+            match it.forget_deleted(&volume.unwrap_or_default()).await {
+                Ok(count) => Ok(say!("{count}")?),
+                Err(error @ Error::Rejected(gridlog_stream::Rejection::Invalid)) => Err(named(
+                    error.name(),
+                    "this needs format 5: see `gridlog upgrade`".to_owned(),
+                )),
+                Err(error) => Err(service.explain(error)),
+            }
+        }),
         Order::Bench(args) => bench::run(args, &service),
     }
 }

@@ -1,12 +1,15 @@
 //! One partition's recent changes, by topic.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 
 use bytes::Bytes;
 use gridlog_protocol::wire::feed::Entry;
 use gridlog_protocol::{PartitionId, Position, alteration, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::partition::pieces::Pieces;
 
 /// Changes are searched, shared with snapshots and dropped in blocks of about this size.
 const BLOCK_BYTES: usize = 4 << 10;
@@ -96,6 +99,15 @@ impl Changes {
         }
     }
 
+    /// Decodes the fields in their order, a block at a time. One topic may have half of a replica's memory.
+    pub fn read_from(from: &mut Pieces<'_>) -> io::Result<Changes> {
+        let (dropped, blocks): (_, usize) = from.take()?;
+        let sealed = (0..blocks).map(|_| from.take()).collect::<io::Result<_>>()?;
+        let (sealed_bytes, open, last): (_, serde_bytes::ByteBuf, _) = from.take()?;
+        let open = open.into_vec();
+        Ok(Changes { dropped, sealed, sealed_bytes, open, last, ..Changes::default() })
+    }
+
     /// Must be called after decoding.
     pub fn recount(&mut self) {
         self.checksum = self.recomputed_checksum();
@@ -159,6 +171,9 @@ impl Changes {
                 self.dropped = last;
                 self.sealed_bytes -= block.len();
                 self.checksum = self.checksum.wrapping_sub(checksum_of_block(&block));
+                if self.sealed.capacity() > 4 * self.sealed.len() {
+                    self.sealed.shrink_to(2 * self.sealed.len());
+                }
             }
             None => {
                 let last = self.last();

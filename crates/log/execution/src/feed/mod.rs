@@ -3,11 +3,12 @@
 //! [`watches`] says which [topics](gridlog_machine::feed) are watched. It is driven by the log, so all
 //! replicas [`record`] the same changes. Each partition keeps its own [`changes`], which therefore
 //! travel with its [`Snapshot`](crate::Snapshot). [`serve`] merges them into pages for watchers, and
-//! [`trim`] drops the oldest when memory is short.
+//! [`trim`] drops the oldest when memory is short, as [`loading`] does while a replica starts.
 //!
 //! Replicas may differ in how much they still keep, so recorded changes are not in the state hash.
 
 mod changes;
+mod loading;
 mod record;
 mod serve;
 mod trim;
@@ -15,6 +16,8 @@ mod watches;
 
 use crate::budget::Cost;
 pub(crate) use changes::{Changes, ChangesByTopic};
+pub use loading::LoadingFeed;
+pub(crate) use trim::FeedLimit;
 pub(crate) use watches::Watches;
 
 /// How much memory a replica gives to recorded changes, unless it is told otherwise.

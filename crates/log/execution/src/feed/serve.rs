@@ -67,9 +67,11 @@ impl<S: StateMachine> Lane<S> {
 
     /// What the topic's home says of the changes that `filter` shows, if this lane owns the home.
     fn spread_until(&self, scope: Scope, filter: &[u8]) -> Position {
-        let home = scope.topic().filter(|&home| self.owns(home));
-        let home = home.and_then(|home| self.partitions.get(&home));
-        home.map_or(Position(0), |home| (S::PARTS.feed.spread_until)(&home.machine, filter))
+        let Some(home) = scope.topic().filter(|&home| self.owns(home)) else { return Position(0) };
+        match self.partitions.get(&home) {
+            Some(home) => (S::PARTS.feed.spread_until)(&home.machine, filter),
+            None => (S::PARTS.feed.spread_until)(&self.absent_machine(home), filter),
+        }
     }
 
     /// The change lists in `scope` that have entries beyond `after`, and the position up to which

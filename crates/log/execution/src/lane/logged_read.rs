@@ -71,7 +71,12 @@ impl<S: StateMachine> Lane<S> {
     fn read_part(&mut self, id: PartitionId, query: &[u8], part: &mut Vec<u8>) {
         part.clear();
         match self.partitions.get_mut(&id) {
-            None => (S::PARTS.routing.read_part)(&S::new(id), self.global.log_ms(), query, part),
+            None => (S::PARTS.routing.read_part)(
+                &self.absent_machine(id),
+                self.global.log_ms(),
+                query,
+                part,
+            ),
             Some(partition) => {
                 (S::PARTS.routing.read_part)(&partition.machine, self.global.log_ms(), query, part);
                 partition.count_read();

@@ -11,6 +11,7 @@
 //!   answers those that are reads.
 //! - [`read`] answers queries, and [`defer`] resumes those that went over the read budget.
 //! - [`share`] assigns partitions to lanes, and moves them between lanes.
+//! - [`usage`] counts the memory, and [`reclaim`] takes back what is of no more use.
 //! - [`audit`] checks the global state for bad memory.
 
 mod addressed;
@@ -18,15 +19,15 @@ mod audit;
 mod defer;
 mod logged_read;
 mod read;
+mod reclaim;
 mod sessions;
 mod share;
 mod upcoming;
+mod usage;
 mod write;
 
 use std::collections::BTreeMap;
 
-use gridlog_protocol::client_memory::{self, Holdings};
-use gridlog_protocol::memory::Usage;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{
@@ -38,13 +39,16 @@ use indexmap::IndexMap;
 use self::audit::{Checksums, ShardPartitions};
 pub use self::defer::ReadLimits;
 pub use self::read::Leftovers;
+pub use self::reclaim::Compaction;
+use self::reclaim::Expiry;
 pub use self::share::lane_of;
 use self::upcoming::Upcoming;
 use crate::budget::Cost;
 use crate::budget::deferred::DeferredReads;
-use crate::measurement::{ClientMemory, Measurement};
+use crate::feed::FeedLimit;
 use crate::migration::pending::PendingPartitions;
 use crate::output::Sink;
+use crate::partition::vacancy::Dormant;
 use crate::partition::{Partition, Point};
 use crate::{
     DEFAULT_FEED_BYTES, DEFAULT_FEED_PAGE_COST, GlobalState, Hasher, MemoryBudget, Output,
@@ -55,8 +59,6 @@ use crate::{
 /// multiple of this. Log time is part of the state, so replicas that have diverged may disagree on
 /// those slots for good. The time of day depends on two neighbouring slots only.
 const STATE_HASH_INTERVAL_MS: u64 = 500;
-/// Each partition's results are swept once in this much log time.
-const SWEEP_INTERVAL_MS: u64 = 1000;
 
 /// Where a lane runs. Nothing here may decide a result: whatever does is in the [`GlobalState`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,15 +95,16 @@ pub struct Lane<S> {
     /// The slot of the newest snapshot installed. Until the lane reaches it, some partitions are
     /// ahead of others, so the lane gives no state hash and exports no partitions.
     pub(crate) whole_from: Slot,
-    /// The cursor of the sweep, as a partition's index times [`SWEEP_INTERVAL_MS`] plus the
+    /// The cursor of the sweep, as a partition's index times [`reclaim::SWEEP_INTERVAL_MS`] plus the
     /// progress towards the next.
     pub(crate) swept: u64,
-    pub(crate) feed_bytes: u64,
+    /// The partitions that dropped a part of their snapshots before they were installed.
+    pub(crate) shrunk_in_load: Vec<PartitionId>,
+    pub(crate) expiry: Expiry,
+    pub(crate) feed_limit: FeedLimit,
     pub(crate) feed_page_cost: Cost,
     /// How much has been recorded for the change feed since it was last trimmed.
     pub(crate) untrimmed_bytes: u64,
-    /// How much of the change feed that trim left. Before the first, a load may have brought any amount.
-    pub(crate) kept_feed_bytes: u64,
     /// A cached bitmap of the partitions that this lane owns, with the epoch that it is valid for.
     /// It is built when a watcher needs it, and cleared when a partition changes lanes.
     pub(crate) partition_map: (Option<Epoch>, Vec<u8>),
@@ -132,10 +135,11 @@ impl<S: StateMachine> Lane<S> {
             backlog_budget: MemoryBudget::new(usize::MAX),
             departed: Vec::new(),
             swept: 0,
-            feed_bytes: DEFAULT_FEED_BYTES,
+            shrunk_in_load: Vec::new(),
+            expiry: Expiry::default(),
+            feed_limit: FeedLimit::new(DEFAULT_FEED_BYTES, config.count),
             feed_page_cost: DEFAULT_FEED_PAGE_COST,
             untrimmed_bytes: 0,
-            kept_feed_bytes: u64::MAX,
             partition_map: Default::default(),
             held_back_votes: Vec::new(),
             votes_on_behalf: BTreeMap::new(),
@@ -168,56 +172,10 @@ impl<S: StateMachine> Lane<S> {
         &self.global
     }
 
-    /// Roughly how much memory the partitions and the sessions take. It visits each partition.
-    pub fn size_bytes(&self) -> u64 {
-        self.usage().state_bytes
-    }
-
-    fn usage(&self) -> Usage {
-        let backlog_bytes = self.pending.as_ref().map_or(0, PendingPartitions::size_bytes);
-        let state_bytes = self.global.sessions.size_bytes() + backlog_bytes;
-        let mut usage = Usage { state_bytes, accounts: Vec::new() };
-        for (&id, partition) in &self.partitions {
-            let bytes = partition.size_bytes();
-            usage.state_bytes += bytes + partition.upkeep().map_or(0, |(_, bytes)| bytes);
-            // A partition that is moving here takes memory already, so this shard may stop it too.
-            if self.sees(id) {
-                let others =
-                    S::PARTS.costs.other_accounts_in(self.global.format(), &partition.machine);
-                let others_bytes = others.iter().map(|&(_, bytes)| bytes).sum();
-                usage.accounts.push((id, bytes.saturating_sub(others_bytes)));
-                usage.accounts.extend(others);
-            }
-        }
-        usage
-    }
-
-    /// This lane's part of a measurement of the state. It visits each partition.
-    pub fn measure(&self) -> Measurement {
-        let shard = self.config.shard;
-        Measurement {
-            log_ms: self.global.log_ms(),
-            positions_left: self.global.positions_left(),
-            usage: self.usage(),
-            clients: Box::new(ClientMemory {
-                lanes: 1,
-                holdings: self.holdings(),
-                sessions: self.global.sessions.summary(self.config.me),
-            }),
-            logged: self.global.memory(shard).cloned().unwrap_or_default(),
-        }
-    }
-
-    /// The memory that each tenant holds in stored results and queued commands. It visits each
-    /// partition, and differs a little between replicas, which sweep at different times.
-    pub fn holdings(&self) -> Holdings {
-        let all = self.partitions.values().flat_map(|it| it.holdings().chain(it.upkeep()));
-        client_memory::add_up(all)
-    }
-
     /// The digest of each partition that the shard holds, and that is not empty.
     pub fn digests(&self) -> impl Iterator<Item = (PartitionId, u64)> + '_ {
         let all = self.partitions.iter().map(|(&id, partition)| (id, partition.digest(id)));
+        let all = all.chain(self.dormant().map(|(id, dormant)| (id, dormant.digest)));
         all.filter(|&(id, digest)| digest != 0 && self.holds(id))
     }
 
@@ -243,7 +201,7 @@ impl<S: StateMachine> Lane<S> {
     /// copy-on-write, and copies the ledger.
     pub fn snapshot(&self, partition: PartitionId) -> Option<Snapshot<S>> {
         let now = if self.is_live(partition) { self.now() } else { Point::default() };
-        let freed = self.vacancies.get(&partition).map(|it| it.into_partition(partition).into());
+        let freed = self.vacancies.get(&partition).map(|it| it.to_partition(partition).into());
         let state = self.partitions.get(&partition).or(freed.as_ref())?;
         if state.id != partition {
             alteration::report("a partition is not under its own ID");
@@ -257,7 +215,11 @@ impl<S: StateMachine> Lane<S> {
     pub fn install(&mut self, snapshot: Snapshot<S>) {
         assert!(self.runs(snapshot.partition()), "a snapshot goes to the lane that runs it");
         self.whole_from = self.whole_from.max(snapshot.slot());
-        self.replace(snapshot.into_partition());
+        let partition = snapshot.into_partition();
+        if partition.dropped_bytes > 0 {
+            self.shrunk_in_load.push(partition.id);
+        }
+        self.replace(partition);
     }
 
     /// Puts a partition in the lane, and returns the one that it replaces.
@@ -273,8 +235,19 @@ impl<S: StateMachine> Lane<S> {
     /// The partition, which is created if it is not in memory.
     #[inline]
     pub(crate) fn occupy(&mut self, id: PartitionId) -> &mut Partition<S> {
-        let create = || self.vacancies.remove(&id).unwrap_or_default().into_partition(id).into();
+        let create = || self.vacancies.remove(&id).unwrap_or_default().to_partition(id).into();
         self.partitions.entry(id).or_insert_with(create)
+    }
+
+    /// The state machine of a partition that is not in `partitions`, to answer a query. The query pays for it.
+    pub(crate) fn absent_machine(&self, id: PartitionId) -> S {
+        let Some(vacancy) = self.vacancies.get(&id) else { return S::new(id) };
+        vacancy.dormant.iter().for_each(|it| gridlog_machine::work::report(it.restore_cost()));
+        vacancy.machine(id)
+    }
+
+    fn dormant(&self) -> impl Iterator<Item = (PartitionId, &Dormant)> {
+        self.vacancies.iter().filter_map(|(&id, it)| Some((id, it.dormant.as_deref()?)))
     }
 
     /// Whether the shard holds `partition`, whichever lane runs it.
@@ -338,6 +311,7 @@ impl<S: StateMachine> Lane<S> {
     fn keep_time(&mut self, before_ms: u64, before_wall_ms: u64, out: &mut Output) {
         let (slot, now_ms) = (self.global.slot(), self.global.log_ms());
         self.sweep(now_ms - before_ms);
+        self.expire_notes();
         let crosses = |from, to| from / STATE_HASH_INTERVAL_MS != to / STATE_HASH_INTERVAL_MS;
         if crosses(before_ms, now_ms) {
             self.global.watches.expire(now_ms);
@@ -356,26 +330,5 @@ impl<S: StateMachine> Lane<S> {
         let records = if self.config.index == 0 { self.global.log_digest() } else { 0 };
         let held = self.partitions.values().filter(|it| self.holds(it.id));
         held.map(|it| it.ledger_digest(&self.global)).fold(records, u64::wrapping_add)
-    }
-
-    /// Frees unneeded results in as many partitions as are due after `elapsed_ms`, and the partitions
-    /// that this leaves empty. This spreads the work evenly over the interval.
-    fn sweep(&mut self, elapsed_ms: u64) {
-        let count = self.partitions.len() as u64;
-        let reached = self.swept + elapsed_ms.min(SWEEP_INTERVAL_MS) * count;
-        let mut emptied = Vec::new();
-        for turn in self.swept / SWEEP_INTERVAL_MS..reached / SWEEP_INTERVAL_MS {
-            let partition = &mut self.partitions[(turn % count) as usize];
-            partition.sweep(&self.global);
-            emptied.extend(partition.as_vacancy().map(|vacancy| (partition.id, vacancy)));
-        }
-        self.swept = reached % (count.max(1) * SWEEP_INTERVAL_MS);
-        for (id, vacancy) in emptied {
-            self.partitions.swap_remove(&id);
-            self.vacancies.insert(id, vacancy);
-        }
-        if self.partitions.len() < self.partitions.capacity() / 4 {
-            self.partitions.shrink_to(self.partitions.len() * 2);
-        }
     }
 }

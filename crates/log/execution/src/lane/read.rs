@@ -134,9 +134,11 @@ impl<S: StateMachine> Lane<S> {
         }
         self.scratch.clear();
         match self.partitions.get_mut(&query.partition) {
-            None => {
-                S::new(query.partition).read(self.global.log_ms(), query.bytes, &mut self.scratch)
-            }
+            None => self.absent_machine(query.partition).read(
+                self.global.log_ms(),
+                query.bytes,
+                &mut self.scratch,
+            ),
             Some(partition) => {
                 partition.count_read();
                 partition.machine.read(

@@ -54,6 +54,7 @@ impl<S: StateMachine> Lane<S> {
         self.whole_from = self.whole_from.max(from.whole_from);
         self.partitions.extend(from.partitions.extract_if(.., |&id, _| is_ours(id)));
         self.vacancies.extend(from.vacancies.extract_if(.., |&id, _| is_ours(id)));
+        self.shrunk_in_load.extend(from.shrunk_in_load.extract_if(.., |id| is_ours(*id)));
         if let Some(theirs) = &mut from.pending {
             self.pending.get_or_insert_with(|| theirs.without_backlogs()).inherit(theirs, is_ours);
         }

@@ -154,7 +154,7 @@ impl<S: StateMachine> Lane<S> {
         let now = self.now();
         for (&id, partition) in &mut self.partitions {
             if change.lost.contains(id) && partition.enter(now.slot).is_some() {
-                let empty = Vacancy::emptied_at(now).into_partition(id);
+                let empty = Vacancy::emptied_at(now).to_partition(id);
                 let old = std::mem::replace(&mut **partition, empty);
                 // Queued commands will run on the destination shard, whose replicas are not their
                 // responders. So tell the clients to retry.

@@ -5,6 +5,7 @@
 //! [`Ledger`], which [`snapshot`] saves together with the state machine. The partition's steps in a
 //! transaction are in [`crate::transaction`].
 
+pub(crate) mod pieces;
 pub(crate) mod snapshot;
 pub(crate) mod vacancy;
 
@@ -33,6 +34,8 @@ pub(crate) const PREFETCH_GROUP: usize = 64;
 /// The relative costs of a query and a command, for balancing load between lanes.
 const READ_WORK: u64 = 1;
 const WRITE_WORK: u64 = 3;
+/// A partition's snapshot is written again once the partition has dropped this fraction of its size.
+const SHRINKAGE_DIVISOR: u64 = 16;
 
 /// A partition as a lane runs it. `machine` and `ledger` are its state, and the rest is local.
 ///
@@ -53,6 +56,8 @@ pub(crate) struct Partition<S> {
     pub ops: u64,
     /// The size of the commands that it has run since the lane last collected this figure.
     pub run_bytes: u64,
+    /// The results and changes that it has dropped without a record, and that its file may still hold.
+    pub dropped_bytes: u64,
 }
 
 /// The part of a partition's state that is not the state machine's.
@@ -127,7 +132,17 @@ impl RecordContext {
 impl<S: StateMachine> Partition<S> {
     pub fn restored(id: PartitionId, machine: S, ledger: Ledger, restored: Point) -> Self {
         let changed = restored.slot;
-        Partition { id, machine, ledger, changed, restored, work: 0, ops: 0, run_bytes: 0 }
+        Partition {
+            id,
+            machine,
+            ledger,
+            changed,
+            restored,
+            work: 0,
+            ops: 0,
+            run_bytes: 0,
+            dropped_bytes: 0,
+        }
     }
 
     /// Notes that a record of `slot` is for this partition. Returns `None` if the record must be
@@ -200,11 +215,23 @@ impl<S: StateMachine> Partition<S> {
         let storing = self.queued().filter(|it| it.is_first()).map(|it| &it.arrival);
         let old = self.ledger.release_0_1.iter().flat_map(|queue| queue.arrivals());
         let queued: HashSet<ClientId, Hasher> = storing.chain(old).map(|it| it.client).collect();
+        let before = self.ledger.results.size_bytes();
         self.ledger.results.sweep(|client| match queued.contains(&client) {
             true => Some(NO_FLOOR),
             false => global.sessions.floor(client, global.log_ms()),
         });
+        self.dropped_bytes += before.saturating_sub(self.ledger.results.size_bytes());
         self.ledger.queue.take_if(|queue| queue.is_empty());
+    }
+
+    /// Has the next checkpoint save a partition that has become much smaller. Otherwise the files of
+    /// quiet partitions would keep all that those ever held, and a load would need memory for it.
+    pub fn outdate_if_shrunk(&mut self, slot: Slot) {
+        if self.dropped_bytes > 0
+            && self.dropped_bytes > (self.size_bytes() + self.overhead_bytes()) / SHRINKAGE_DIVISOR
+        {
+            (self.changed, self.dropped_bytes) = (self.changed.max(slot), 0);
+        }
     }
 
     /// The memory that tenants hold here in stored results and queued commands, in any order and
@@ -219,6 +246,17 @@ impl<S: StateMachine> Partition<S> {
     pub fn upkeep(&self) -> Option<(Principal, u64)> {
         let (tenant, _) = self.holdings().next().filter(|_| self.machine.digest() == 0)?;
         Some((tenant, vacancy::PARTITION_BYTES))
+    }
+
+    /// What it takes beside [`size_bytes`](Self::size_bytes). One that has contents has also allocated the
+    /// first nodes of its tables, which take about as much as its fields do.
+    pub fn overhead_bytes(&self) -> u64 {
+        match self.upkeep() {
+            Some((_, bytes)) => bytes,
+            None if self.machine.size_bytes() > 0 => 2 * size_of::<Self>() as u64,
+            None if self.machine.digest() == 0 => vacancy::PARTITION_BYTES,
+            None => 0,
+        }
     }
 
     /// The state machine's digest mixed with the partition's ID, or zero if it is empty.
@@ -244,7 +282,11 @@ impl<S: StateMachine> Partition<S> {
         self.machine.size_bytes()
             + self.holdings().map(|(_, bytes)| bytes).sum::<u64>()
             + self.ledger.outbox.size_bytes()
-            + self.ledger.changes.values().map(Changes::size_bytes).sum::<u64>()
+            + self.feed_bytes()
+    }
+
+    pub fn feed_bytes(&self) -> u64 {
+        self.ledger.changes.values().map(Changes::size_bytes).sum()
     }
 
     /// Executes a command and stores its result, or answers a retry from the stored result.

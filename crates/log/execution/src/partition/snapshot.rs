@@ -7,12 +7,13 @@ use gridlog_protocol::{
     LogId, Moment, PartitionId, Position, Slot, StateMachine, alteration, codec,
 };
 
-use crate::feed::Changes;
+use crate::feed::{Changes, ChangesByTopic};
 use crate::output::Sink;
+use crate::partition::pieces::Pieces;
 use crate::partition::{Ledger, Partition, Point, RecordContext};
 use crate::transaction::lock_queue::LockQueue;
 use crate::transaction::queued::Queued;
-use crate::{Backlog, Output, Summing, Vacancy, release_0_1};
+use crate::{Backlog, GlobalState, Output, Summing, Vacancy, release_0_1};
 
 /// The version of a snapshot's header. A snapshot begins with eight bytes: seven for the length of
 /// the header, and one for this.
@@ -35,7 +36,8 @@ pub struct Snapshot<S> {
 impl<S: StateMachine> Snapshot<S> {
     pub(crate) fn of(partition: &Partition<S>, now: Point, log: Option<LogId>) -> Self {
         let restored = partition.restored.max(now);
-        let partition = Partition { changed: restored.slot, restored, ..partition.clone() };
+        let partition =
+            Partition { changed: restored.slot, restored, dropped_bytes: 0, ..partition.clone() };
         Snapshot { partition, log }
     }
 
@@ -54,7 +56,7 @@ impl<S: StateMachine> Snapshot<S> {
 
     /// The inverse of [`as_vacancy`](Self::as_vacancy), except that the result names no log.
     pub fn from_vacancy(partition: PartitionId, vacancy: Vacancy) -> Self {
-        Snapshot { partition: vacancy.into_partition(partition), log: None }
+        Snapshot { partition: vacancy.to_partition(partition), log: None }
     }
 
     /// The state machine, for a restore to examine or repair.
@@ -100,6 +102,16 @@ impl<S: StateMachine> Snapshot<S> {
         self.partition.size_bytes()
     }
 
+    pub(crate) fn feed_bytes(&self) -> u64 {
+        self.partition.feed_bytes()
+    }
+
+    /// Frees the results that a lane with this global state would free first. A snapshot that is ahead
+    /// of that state keeps them all.
+    pub fn sweep(&mut self, global: &GlobalState) {
+        self.partition.sweep(global);
+    }
+
     /// Checks the state machine and the ledger against their digests and checksums.
     pub fn audit(&self) -> Result<(), String> {
         self.audit_ledger().and_then(|()| self.partition.machine.audit())
@@ -142,6 +154,7 @@ impl<S: StateMachine> Snapshot<S> {
         if S::AUDITS_WHILE_WRITING {
             self.audit_ledger().map_err(altered)?;
             self.write_header(&mut written)?;
+            drop(self.partition.ledger);
             let outcome = self.partition.machine.into_checkpoint(written.unsummed());
             alteration::take().map_or(outcome, |fault| Err(altered(fault.into())))?;
         } else {
@@ -157,6 +170,7 @@ impl<S: StateMachine> Snapshot<S> {
     /// buffer and checksum the stream.
     pub fn write_to(self, to: &mut dyn Write) -> io::Result<()> {
         self.write_header(to)?;
+        drop(self.partition.ledger);
         self.partition.machine.into_checkpoint(to)
     }
 
@@ -167,11 +181,11 @@ impl<S: StateMachine> Snapshot<S> {
         }
         let queued: Vec<_> = self.partition.queued().collect();
         let Ledger { results, outbox, trip_ms, changes, .. } = ledger;
-        let head =
-            codec::encode(&(self.log, (id, restored, results, queued, outbox, trip_ms, changes)));
-        let prefix = u64::from(HEADER_VERSION) << VERSION_SHIFT | head.len() as u64;
+        let head = (self.log, (id, restored, results, queued, outbox, trip_ms, changes));
+        let prefix =
+            u64::from(HEADER_VERSION) << VERSION_SHIFT | codec::encoded_bytes(&head) as u64;
         to.write_all(&prefix.to_le_bytes())?;
-        to.write_all(&head)
+        codec::write(&head, to)
     }
 
     /// Reads exactly the bytes that [`write_to`](Self::write_to) wrote.
@@ -207,22 +221,26 @@ impl SnapshotHeader {
         let mut prefix = [0; 8];
         from.read_exact(&mut prefix)?;
         let prefix = u64::from_le_bytes(prefix);
-        let mut header = Vec::new();
-        from.take(prefix & ((1 << VERSION_SHIFT) - 1)).read_to_end(&mut header)?;
+        let mut header = from.take(prefix & ((1 << VERSION_SHIFT) - 1));
+        let mut header = Pieces::new(&mut header);
         match (prefix >> VERSION_SHIFT) as u8 {
             version @ (HEADER_VERSION | VERSION_WITHOUT_LOG) => {
-                let decoded = match version {
-                    HEADER_VERSION => codec::decode(&header),
-                    _ => codec::decode(&header).map(|fields| (None, fields)),
-                };
-                let (log, (id, restored, results, queued, outbox, trip_ms, changes)) =
-                    decoded.map_err(invalid)?;
+                let log = if version == HEADER_VERSION { header.take()? } else { None };
+                let (id, restored, results) = header.take()?;
+                let (queued, outbox, trip_ms, topics): (_, _, _, usize) = header.take()?;
+                let mut changes = ChangesByTopic::new();
+                for _ in 0..topics {
+                    changes.insert(header.take()?, Changes::read_from(&mut header)?);
+                }
+                if !header.into_rest()?.is_empty() {
+                    return Err(invalid("a snapshot's header is too long"));
+                }
                 let ledger = Ledger { results, outbox, trip_ms, changes, ..Ledger::default() };
                 Ok(SnapshotHeader { log, id, restored, ledger, queued })
             }
             0 => {
                 let (id, restored, ledger) =
-                    release_0_1::upgrade_header(&header).map_err(invalid)?;
+                    release_0_1::upgrade_header(&header.into_rest()?).map_err(invalid)?;
                 Ok(SnapshotHeader { log: None, id, restored, ledger, queued: Vec::new() })
             }
             unknown => {

@@ -2,27 +2,55 @@
 //!
 //! A client may send a write to any of the 65,536 partitions, which creates it even if the write
 //! fails. So a partition that holds nothing is freed. It cannot be forgotten altogether, since its
-//! next snapshot must supersede the older ones on disk.
+//! next snapshot must supersede the older ones on disk. A [dormant](gridlog_machine::parts::Reclaiming::is_dormant)
+//! partition is freed too, and its checkpoint is kept.
 //!
 //! Invariant: a partition behaves the same whether or not it has been freed and made again. So
 //! replicas may free partitions at different times.
 
-use gridlog_machine::checked::Checked;
-use gridlog_protocol::{PartitionId, Slot, StateMachine};
+use gridlog_machine::checked::{Checked, checksum};
+use gridlog_protocol::{PartitionId, Slot, StateMachine, alteration};
 
 use super::{Ledger, Partition, Point};
+use crate::budget::Cost;
 use crate::transaction::outbox::Outbox;
 
-/// About what a partition takes while it is in memory, apart from its contents.
+/// About what a partition with no contents takes while it is in memory.
 pub const PARTITION_BYTES: u64 = 1400;
+/// A dormant machine has only small items, each of which takes a few allocations to restore.
+const RESTORED_BYTE_COST: Cost = 20;
 
 /// All that tells an empty partition from one that has never been used.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Vacancy {
     pub(crate) changed: Slot,
     pub(crate) restored: Point,
     trip_ms: Checked<u64>,
     next_message: Checked<u64>,
+    pub(crate) dormant: Option<Box<Dormant>>,
+    /// See [`Partition::dropped_bytes`].
+    dropped_bytes: u64,
+}
+
+/// A state machine that is kept as its checkpoint.
+#[derive(Clone, Debug)]
+pub(crate) struct Dormant {
+    checkpoint: Box<[u8]>,
+    checksum: u64,
+    /// See [`Partition::digest`].
+    pub digest: u64,
+    /// The account that has the most in it.
+    pub account: PartitionId,
+}
+
+impl Dormant {
+    pub fn restore_cost(&self) -> Cost {
+        RESTORED_BYTE_COST * self.checkpoint.len() as Cost
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        (size_of::<Dormant>() + self.checkpoint.len() * 9 / 8) as u64
+    }
 }
 
 impl Vacancy {
@@ -31,11 +59,26 @@ impl Vacancy {
         Vacancy { changed: now.slot, restored: now, ..Vacancy::default() }
     }
 
-    pub(crate) fn into_partition<S: StateMachine>(self, id: PartitionId) -> Partition<S> {
-        let Vacancy { changed, restored, trip_ms, next_message } = self;
+    /// It [reports](alteration) if a dormant machine's checkpoint has been altered.
+    pub(crate) fn machine<S: StateMachine>(&self, id: PartitionId) -> S {
+        let Some(dormant) = &self.dormant else { return S::new(id) };
+        let is_intact = checksum(&dormant.checkpoint) == dormant.checksum;
+        let machine = is_intact.then(|| S::restore(id, &mut &dormant.checkpoint[..]).ok());
+        machine.flatten().unwrap_or_else(|| {
+            alteration::report("a dormant partition does not match its checksum");
+            S::new(id)
+        })
+    }
+
+    pub(crate) fn to_partition<S: StateMachine>(&self, id: PartitionId) -> Partition<S> {
+        let Vacancy { changed, restored, trip_ms, next_message, dropped_bytes, .. } = *self;
         let outbox = Outbox::numbering_from(*next_message.checked());
         let ledger = Ledger { trip_ms, outbox, ..Ledger::default() };
-        Partition { changed, ..Partition::restored(id, S::new(id), ledger, restored) }
+        Partition {
+            changed,
+            dropped_bytes,
+            ..Partition::restored(id, self.machine(id), ledger, restored)
+        }
     }
 }
 
@@ -47,22 +90,38 @@ impl<S: StateMachine> Partition<S> {
             && queue.is_none()
             && outbox.is_empty()
             && changes.is_empty()
-            && release_0_1.is_none()
-            && self.has_new_machine();
-        let Partition { changed, restored, .. } = *self;
+            && release_0_1.is_none();
+        let (machine, &Partition { changed, restored, dropped_bytes, .. }) = (&self.machine, self);
+        let is_dormant = is_empty && (S::PARTS.reclaiming.is_dormant)(machine);
+        if !(is_dormant || is_empty && machine.size_bytes() == 0 && machine.digest() == 0) {
+            return None;
+        }
+        // A state machine may remember things that are in neither its size nor its digest. Only its
+        // checkpoint is sure to show them.
+        let checkpoint = checkpoint_of(machine)?;
+        let dormant = if machine.digest() == 0 && checkpoint == checkpoint_of(&S::new(self.id))? {
+            None
+        } else if is_dormant {
+            Some(self.as_dormant(checkpoint.as_slice().into())?.into())
+        } else {
+            return None;
+        };
         let (trip_ms, next_message) = (*trip_ms, Checked::new(outbox.next_number()));
-        is_empty.then_some(Vacancy { changed, restored, trip_ms, next_message })
+        Some(Vacancy { changed, restored, trip_ms, next_message, dormant, dropped_bytes })
     }
 
-    /// A state machine may remember things that are in neither its size nor its digest. Only its
-    /// checkpoint is sure to show them.
-    fn has_new_machine(&self) -> bool {
-        let checkpoint = |machine: &S| {
-            let mut bytes = Vec::new();
-            machine.checkpoint(&mut bytes).ok().map(|()| bytes)
-        };
-        self.machine.size_bytes() == 0
-            && self.machine.digest() == 0
-            && checkpoint(&self.machine).is_some_and(|it| Some(it) == checkpoint(&S::new(self.id)))
+    /// The bytes are summed before the audit, as all that leave a state machine are. One that fails stays
+    /// in memory, where the auditor finds it.
+    fn as_dormant(&self, checkpoint: Box<[u8]>) -> Option<Dormant> {
+        let (checksum, digest) = (checksum(&checkpoint), self.digest(self.id));
+        self.machine.audit().ok()?;
+        let others = (S::PARTS.costs.bytes_of_other_accounts)(&self.machine);
+        let account = others.into_iter().max_by_key(|it| it.1).map_or(self.id, |it| it.0);
+        Some(Dormant { checkpoint, checksum, digest, account })
     }
+}
+
+fn checkpoint_of<S: StateMachine>(machine: &S) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    machine.checkpoint(&mut bytes).ok().map(|()| bytes)
 }

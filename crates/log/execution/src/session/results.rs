@@ -115,6 +115,10 @@ impl Results {
         self.windows.is_empty()
     }
 
+    pub fn size_bytes(&self) -> u64 {
+        self.holdings().map(|(_, bytes)| bytes).sum()
+    }
+
     /// The memory that each tenant's results take.
     pub fn holdings(&self) -> impl Iterator<Item = (Principal, u64)> {
         self.holdings.0.iter().copied()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_execution::{Snapshot, lane_of};
+use gridlog_execution::{LoadingFeed, Snapshot, lane_of};
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::feed::{self, Entry, LINGER, Miss, Question, Scope};
 use gridlog_protocol::wire::value::Broadcast;
@@ -204,6 +204,50 @@ fn a_busy_partition_does_not_evict_the_few_changes_of_a_quiet_one() {
     cluster.tick(500);
     assert!(cluster.lanes[0].size_bytes() < 33 << 10);
     assert_eq!(ask(&mut cluster, 1, FIRST, 1).unwrap().changes, [2]);
+}
+
+#[test]
+fn a_quiet_partition_that_has_lost_its_changes_is_saved_again_and_a_load_trims_its_old_file() {
+    let (mut cluster, client) = watched(1, 1, Scope::All);
+    cluster.lanes = cluster.lanes.into_iter().map(|lane| lane.with_feed_limit(32 << 10)).collect();
+    let mut files = Vec::new();
+    for id in 1..=4 {
+        (1..=4000).for_each(|seq| write(&mut cluster, client, seq, one(id)));
+        cluster.tick(1000);
+        files.extend(cluster.lanes[0].snapshot(PartitionId(id)));
+    }
+    assert!(cluster.lanes[0].changed_since(files[1].slot()).contains(&PartitionId(1)));
+    let size = |files: &[Snapshot<Probe>]| files.iter().map(Snapshot::size_bytes).sum::<u64>();
+    assert!(size(&files) > 64 << 10);
+    LoadingFeed::new(32 << 10, 1).trim_snapshots(files.iter_mut());
+    assert!((24 << 10..36 << 10).contains(&size(&files)), "{}", size(&files));
+}
+
+#[test]
+fn a_large_feed_is_written_in_small_pieces_and_read_back_whole() {
+    #[derive(Default)]
+    struct Writes(Vec<Vec<u8>>);
+
+    impl std::io::Write for Writes {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            self.0.push(bytes.into());
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let (mut cluster, client) = watched(1, 1, FIRST);
+    (1..=30_000).for_each(|seq| write(&mut cluster, client, seq, one(1)));
+    let (mut writes, mut again) = (Writes::default(), Vec::new());
+    cluster.lanes[0].snapshot(PartitionId(1)).unwrap().write_to(&mut writes).unwrap();
+    let saved = writes.0.concat();
+    assert!(saved.len() > 400 << 10 && writes.0.iter().all(|it| it.len() < 64 << 10));
+    Snapshot::<Probe>::read_from(&mut &saved[..]).unwrap().write_to(&mut again).unwrap();
+    assert!(again == saved);
+    assert!(Snapshot::<Probe>::read_from(&mut &saved[..saved.len() / 2]).is_err());
 }
 
 #[test]

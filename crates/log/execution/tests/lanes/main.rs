@@ -15,6 +15,7 @@ mod migration;
 mod parts;
 mod payloads;
 mod probe;
+mod reclaiming;
 mod release_0_1;
 mod restore;
 mod rounds;

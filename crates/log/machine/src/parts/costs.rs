@@ -54,6 +54,12 @@ pub trait Costs: StateMachine {
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         Vec::new()
     }
+
+    /// How much commands that are never refused for space, such as deletes, may add to
+    /// [`size_bytes`](StateMachine::size_bytes). Accounts stop early enough to leave room for it.
+    fn reserved_bytes(&self) -> Vec<(PartitionId, u64)> {
+        Vec::new()
+    }
 }
 
 /// The methods of [`Costs`], as the log calls them.
@@ -67,6 +73,7 @@ pub struct CostCalls<S> {
     pub account_of: fn(PartitionId, &[u8]) -> PartitionId,
     pub second_account_of: fn(&[u8]) -> Option<PartitionId>,
     pub bytes_of_other_accounts: fn(&S) -> Vec<(PartitionId, u64)>,
+    pub reserved_bytes: fn(&S) -> Vec<(PartitionId, u64)>,
 }
 
 impl<S: StateMachine> CostCalls<S> {
@@ -79,6 +86,7 @@ impl<S: StateMachine> CostCalls<S> {
         account_of: |here, _| here,
         second_account_of: |_| None,
         bytes_of_other_accounts: |_| Vec::new(),
+        reserved_bytes: |_| Vec::new(),
     };
 
     /// The account of a command that was logged in `format`.
@@ -108,6 +116,7 @@ impl<S: Costs> Parts<S> {
             account_of: S::account_of,
             second_account_of: S::second_account_of,
             bytes_of_other_accounts: S::bytes_of_other_accounts,
+            reserved_bytes: S::reserved_bytes,
         };
         self
     }

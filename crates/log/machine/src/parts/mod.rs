@@ -9,6 +9,7 @@
 mod costs;
 mod feed;
 mod labels;
+mod reclaiming;
 mod release_0_1;
 mod routing;
 mod transactions;
@@ -17,6 +18,7 @@ mod uneven_repair;
 pub use costs::{CostCalls, Costs};
 pub use feed::{ChangeFeed, FeedCalls};
 pub use labels::{LabelCalls, Labels};
+pub use reclaiming::{Reclaiming, ReclaimingCalls};
 pub use release_0_1::{Participant, Release01Replay, ReplayCalls};
 pub use routing::{Routing, RoutingCalls};
 pub use transactions::{TransactionCalls, Transactions};
@@ -33,6 +35,7 @@ pub struct Parts<S> {
     pub transactions: TransactionCalls<S>,
     pub feed: FeedCalls<S>,
     pub costs: CostCalls<S>,
+    pub reclaiming: ReclaimingCalls<S>,
     pub routing: RoutingCalls<S>,
     pub uneven_repair: RepairCalls<S>,
     pub release_0_1_replay: ReplayCalls<S>,
@@ -44,6 +47,7 @@ impl<S: StateMachine> Parts<S> {
         transactions: TransactionCalls::ABSENT,
         feed: FeedCalls::ABSENT,
         costs: CostCalls::ABSENT,
+        reclaiming: ReclaimingCalls::ABSENT,
         routing: RoutingCalls::ABSENT,
         uneven_repair: RepairCalls::ABSENT,
         release_0_1_replay: ReplayCalls::ABSENT,

@@ -57,7 +57,18 @@ impl Batcher {
         encoded: &[u8],
         cx: &mut Context,
     ) -> Result<(), Refusal> {
-        let bill = self.bill(request, cx)?;
+        let bill = self.bill(request, cx);
+        // A watch must not expire while its shard is down, if its watcher keeps asking.
+        if let (Err(Refusal::Unavailable), Request::Read { query, .. }) = (&bill, request)
+            && self.writes.has_room()
+        {
+            let (before, batch) = (self.writes.broadcasts, self.writes.open_number);
+            self.watches.on_query(query, &mut self.writes, cx);
+            if self.writes.broadcasts > before {
+                self.admission.charge(from.principal, &self.bill_for_broadcasts(1), batch, cx.now);
+            }
+        }
+        let bill = bill?;
         if self.has_room_for(bill.way) && self.admission.is_open(from.principal, &bill) {
             return self.send_on(from.conn, from.principal, request, &bill, cx);
         }

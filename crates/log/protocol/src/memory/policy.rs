@@ -27,6 +27,11 @@ pub fn grace_bytes(limit_bytes: u64) -> u64 {
     MOST_GRACE_BYTES.min(limit_bytes.saturating_mul(2))
 }
 
+/// Whether the free memory is down to about what a lone account leaves to the others.
+pub fn is_nearly_full(state_bytes: u64, limit_bytes: u64) -> bool {
+    limit_bytes.saturating_sub(state_bytes) < limit_bytes / SIZE_PER_FREE_BYTE
+}
+
 /// One replica's measurement of its state.
 #[derive(Clone, Debug, Default)]
 pub struct Usage {
@@ -37,6 +42,12 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// Counts memory that is reserved and not yet taken. A reservation can appear all at once, so it counts
+    /// only up to the limit, and leaves the grace to the smallest accounts.
+    pub fn reserve(&mut self, bytes: u64, limit_bytes: u64) {
+        self.state_bytes += bytes.min(limit_bytes.saturating_sub(self.state_bytes));
+    }
+
     /// What should be stopped under this limit, given what is stopped at present.
     pub fn restriction(&self, limit_bytes: u64, in_force: &Restriction) -> Restriction {
         let stop_at = self.size_allowed(limit_bytes);
@@ -57,6 +68,19 @@ impl Usage {
             }
         }
         stopped.map_or(Restriction::None, Restriction::Largest)
+    }
+
+    /// The same, if so many bytes of the state are charged to the grace and not to the limit.
+    pub fn restriction_beside(
+        &self,
+        in_grace_bytes: u64,
+        limit_bytes: u64,
+        in_force: &Restriction,
+    ) -> Restriction {
+        match self.size_allowed(limit_bytes) {
+            0 => Restriction::All,
+            _ => self.restriction(limit_bytes.saturating_add(in_grace_bytes), in_force),
+        }
     }
 
     /// The size at which an account stops growing.

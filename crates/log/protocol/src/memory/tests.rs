@@ -106,3 +106,11 @@ fn a_removed_replica_restricts_nothing_even_by_a_report_that_comes_later() {
     memory.apply(report(0, 1, Restriction::All), 1);
     assert_eq!((memory.in_force(), memory.reports().count()), (&Restriction::None, 0));
 }
+
+#[test]
+fn a_reservation_beyond_the_limit_stops_its_account_and_no_small_one() {
+    let mut usage = Usage { state_bytes: LIMIT / 10 * 8, ..usage(&[LIMIT / 10 * 16, MIB]) };
+    usage.reserve(LIMIT / 10 * 8, LIMIT);
+    let restriction = usage.restriction(LIMIT, &Restriction::None);
+    assert_eq!([0, 1].map(|id| restriction.stops(PartitionId(id))), [true, false]);
+}

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use gridlog_protocol::access::{Credentials, Rights};
+use gridlog_protocol::wire::feed::{Question, Scope};
 use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Request};
 use gridlog_protocol::wire::value::Broadcast;
 use gridlog_protocol::{ClientId, Principal, Seq, Tag, codec};
@@ -86,6 +87,27 @@ fn a_session_is_opened_through_a_batcher_that_has_yet_to_hear_that_the_replicas_
     let batches = c.log("r1").iter().flat_map(|value| value.batches());
     let mut records = batches.flat_map(|batch| codec::decode_each(&batch.broadcast));
     assert!(records.any(|it| matches!(it, Ok(Broadcast::OpenSession { .. }))));
+}
+
+#[test]
+fn a_watch_is_renewed_while_its_shard_is_down() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    let client = c.connect("b1", 0);
+    c.isolate("r");
+    c.run_ms(1500);
+    let (scope, until) = (Scope::One(client.partition), gridlog_protocol::Position(u64::MAX));
+    let query =
+        &Question::Changes { scope, filter: &[], after: None, until, lacking: Vec::new() }.encode();
+    let asked = c.request(client, |tag| Request::Read { tag, partition: client.partition, query });
+    assert_eq!(c.wait_for(asked), Reply::Refused(Refusal::Unavailable));
+    c.run_ms(100);
+    c.crash("b1");
+    c.heal();
+    c.run_ms(1000);
+    let batches = c.log("r1").iter().flat_map(|value| value.batches());
+    let mut records = batches.flat_map(|batch| codec::decode_each(&batch.broadcast));
+    assert!(records.any(|it| matches!(it, Ok(Broadcast::Watch(watched)) if watched == scope)));
 }
 
 #[test]

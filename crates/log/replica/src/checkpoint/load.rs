@@ -22,7 +22,7 @@ use crate::job::Loaded;
 use crate::lanes::{Lanes, pending_imports};
 use crate::sync::{Barrier, mpsc, thread};
 
-/// The lanes are balanced once in this many pages of the journal.
+/// The lanes are balanced, and their feed is trimmed, once in this many pages of the journal.
 const PAGES_PER_BALANCE: usize = 32;
 
 /// Consecutive slots of the journal.
@@ -67,8 +67,11 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
 
         let (mut whole_at, mut outdated) = (manifest.slot(), Vec::new());
         let reader = SnapshotReader { files, threads: self.parallel.then(|| self.lanes.count()) };
-        let (logs, snapshots) =
-            reader.read_newest(present.into_iter().collect(), manifest.slot())?;
+        let (logs, snapshots) = reader.read_newest(
+            present.into_iter().collect(),
+            &manifest,
+            self.lanes.loading_feed(),
+        )?;
         let named = logs.into_iter().chain(manifest.log()).chain(self.logs.iter().copied());
         let files_log = only_log(named)?;
         for snapshot in snapshots {

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead};
 
-use gridlog_execution::{Snapshot, SnapshotHeader, Vacancy};
+use gridlog_execution::{GlobalState, LoadingFeed, Snapshot, SnapshotHeader, Vacancy};
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::{LogId, PartitionId, Slot, StateMachine};
 use gridlog_storage::Fs;
@@ -22,9 +22,29 @@ use crate::sync::{Mutex, thread};
 const READ_AHEAD_BYTES: u64 = 256 << 20;
 
 /// What the files that have been read so far hold.
-struct Found<S> {
+struct Found<'a, S> {
     newest: BTreeMap<PartitionId, Kept<S>>,
     logs: BTreeSet<LogId>,
+    manifest: &'a GlobalState,
+    feed: LoadingFeed,
+}
+
+impl<S: StateMachine> Found<'_, S> {
+    /// Keeps a snapshot without the results and changes that the lanes would drop at once. Old files may
+    /// hold far more of those than the replica ever held at one time.
+    fn keep(found: &Mutex<Self>, mut snapshot: Snapshot<S>) {
+        let manifest = found.lock().manifest;
+        snapshot.sweep(manifest);
+        let Found { newest, feed, .. } = &mut *found.lock();
+        let is_due = feed.is_due_after(&snapshot);
+        newest.insert(snapshot.partition(), Kept::new(snapshot));
+        if is_due {
+            feed.trim_snapshots(newest.values_mut().filter_map(|kept| match kept {
+                Kept::Empty(_) => None,
+                Kept::Full(snapshot) => Some(&mut **snapshot),
+            }));
+        }
+    }
 }
 
 /// A snapshot that waits to be installed. Tens of thousands may be empty, so those are kept small.
@@ -58,18 +78,20 @@ impl<F: Fs> SnapshotReader<'_, F> {
     pub fn read_newest<S: StateMachine>(
         &self,
         present: BTreeSet<FileId>,
-        manifest_slot: Slot,
+        manifest: &GlobalState,
+        feed: LoadingFeed,
     ) -> io::Result<(BTreeSet<LogId>, impl Iterator<Item = Snapshot<S>>)> {
         // With no manifest, replay starts from the first slot, so no snapshot is required.
-        let is_missing = |id| manifest_slot > Slot::default() && !present.contains(&id);
+        let is_missing = |id| manifest.slot() > Slot::default() && !present.contains(&id);
         let (bundles, own_files) = present.iter().partition(|id| matches!(id, FileId::Bundle(_)));
-        let found = Mutex::new(Found { newest: BTreeMap::new(), logs: BTreeSet::new() });
+        let found =
+            Mutex::new(Found { newest: BTreeMap::new(), logs: BTreeSet::new(), manifest, feed });
         self.parse_each(bundles, |bundle| {
             check_outgrown(bundle, is_missing)?;
             parse_bundle(bundle, &found)
         })?;
         self.parse_each(own_files, |file| parse_own_file(file, &found))?;
-        let Found { newest, logs } = found.into_inner();
+        let Found { newest, logs, .. } = found.into_inner();
         Ok((logs, newest.into_iter().map(|(partition, kept)| kept.into_snapshot(partition))))
     }
 
@@ -105,7 +127,7 @@ impl<F: Fs> SnapshotReader<'_, F> {
 
 fn parse_bundle<S: StateMachine>(
     from: &mut dyn BufRead,
-    found: &Mutex<Found<S>>,
+    found: &Mutex<Found<'_, S>>,
 ) -> io::Result<Slot> {
     let mut latest = Slot::default();
     while !from.fill_buf()?.is_empty() {
@@ -113,15 +135,14 @@ fn parse_bundle<S: StateMachine>(
         found.lock().logs.extend(header.log());
         let snapshot = header.read_state(from)?;
         latest = latest.max(snapshot.slot());
-        let (partition, kept) = (snapshot.partition(), Kept::new(snapshot));
-        found.lock().newest.insert(partition, kept);
+        Found::keep(found, snapshot);
     }
     Ok(latest)
 }
 
 fn parse_own_file<S: StateMachine>(
     from: &mut dyn BufRead,
-    found: &Mutex<Found<S>>,
+    found: &Mutex<Found<'_, S>>,
 ) -> io::Result<Slot> {
     let header = SnapshotHeader::read_from(from)?;
     let (partition, slot) = (header.partition(), header.slot());
@@ -132,6 +153,6 @@ fn parse_own_file<S: StateMachine>(
         Some(newer) => io::copy(from, &mut io::sink()).map(|_| newer)?,
         None => header.read_state(from)?,
     };
-    found.lock().newest.insert(partition, Kept::new(snapshot));
+    Found::keep(found, snapshot);
     Ok(slot)
 }

@@ -52,6 +52,7 @@ pub(crate) fn merge(parts: Vec<Outcome>) -> Outcome {
 
 fn add_measurements(mut sum: Measurement, part: Measurement) -> Measurement {
     sum.usage.state_bytes += part.usage.state_bytes;
+    sum.reserved_bytes += part.reserved_bytes;
     sum.usage.accounts.extend(part.usage.accounts);
     sum.clients.add(*part.clients);
     sum

@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_execution::{
-    GlobalState, Lane, LaneConfig, MemoryBudget, Output, RecordIndex, SlotIndex, Snapshot,
-    Submission, lane_of,
+    GlobalState, Lane, LaneConfig, LoadingFeed, MemoryBudget, Output, RecordIndex, SlotIndex,
+    Snapshot, Submission, lane_of,
 };
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
@@ -40,6 +40,10 @@ use crate::sync::{
 /// Read locks are used only to share a lane's reads with helpers.
 pub(crate) struct Lanes<S> {
     setup: Setup,
+    /// The same as `setup.lanes`, except in the lanes of a load.
+    serving_lanes: usize,
+    /// Present if there are more lanes than that.
+    shared_feed: Option<Mutex<LoadingFeed>>,
     backlogs: MemoryBudget,
     cells: Vec<RwLock<Cell<S>>>,
     /// The current lane of each partition that balancing has moved. Holding this lock keeps
@@ -75,12 +79,26 @@ pub(crate) struct Survey {
 
 impl<S: StateMachine> Lanes<S> {
     pub fn new(setup: &Setup) -> Self {
+        Lanes::in_place_of(setup.lanes, setup)
+    }
+
+    fn in_place_of(serving_lanes: usize, setup: &Setup) -> Self {
+        let feed = || Mutex::new(LoadingFeed::new(setup.tuning.feed_bytes, serving_lanes));
+        let shared_feed = (setup.lanes > serving_lanes).then(feed);
         let genesis = GlobalState::genesis(&setup.first);
         let backlogs = MemoryBudget::new(setup.tuning.pending_backlog_bytes);
-        let cell = |index| RwLock::new(Cell::new(setup, index, &genesis, &backlogs));
+        let cell = |index| RwLock::new(Cell::new(setup, serving_lanes, index, &genesis, &backlogs));
         let cells = (0..setup.lanes).map(cell).collect();
         let (moved, alteration) = Default::default();
-        Lanes { setup: setup.clone(), backlogs, cells, moved, alteration }
+        Lanes {
+            setup: setup.clone(),
+            serving_lanes,
+            shared_feed,
+            backlogs,
+            cells,
+            moved,
+            alteration,
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -107,17 +125,33 @@ impl<S: StateMachine> Lanes<S> {
         self.moved.lock().clear();
         *self.alteration.lock() = None;
         for (index, cell) in self.cells.iter().enumerate() {
-            *cell.write() = Cell::new(&self.setup, index, global, &self.backlogs);
+            *cell.write() =
+                Cell::new(&self.setup, self.serving_lanes, index, global, &self.backlogs);
         }
     }
 
     /// Creates empty lanes for the same replica, one for each thread that a load should use.
     pub fn for_loading(&self) -> Self {
-        Lanes::new(&Setup { lanes: self.load_threads(), ..self.setup.clone() })
+        Lanes::in_place_of(
+            self.count(),
+            &Setup { lanes: self.load_threads(), ..self.setup.clone() },
+        )
+    }
+
+    pub fn loading_feed(&self) -> LoadingFeed {
+        LoadingFeed::new(self.setup.tuning.feed_bytes, self.serving_lanes)
+    }
+
+    /// Trims a feed that these lanes share. They must all have applied the same slots.
+    fn trim_shared_feed(&self) {
+        if let Some(feed) = &self.shared_feed {
+            feed.lock().trim_lanes(self.lock_all().iter_mut().map(|lane| &mut **lane).collect());
+        }
     }
 
     /// Replaces the state with that of `loaded`, which may have a different number of lanes.
     pub fn inherit(&self, loaded: Self) {
+        loaded.trim_shared_feed();
         self.reset(&loaded.global());
         *self.alteration.lock() = loaded.alteration();
         for mut from in loaded.cells.into_iter().map(RwLock::into_inner) {
@@ -144,6 +178,7 @@ impl<S: StateMachine> Lanes<S> {
 
     /// Moves partitions from busy lanes to idle ones. All lanes must have applied the same slots.
     pub fn balance(&self) {
+        self.trim_shared_feed();
         let mut moved = self.moved.lock();
         let work = self.cells.iter().map(|cell| cell.write().lane.take_work());
         for Move { partition, from, to } in balance::plan(work.collect()) {
@@ -200,6 +235,7 @@ impl<S: StateMachine> Lanes<S> {
         let mut cell = self.cells[number].write();
         let Cell { lane, output, .. } = &mut *cell;
         lane.begin_round(&round.budget, output);
+        lane.on_replica_measured(round.state_bytes);
         output.also_answers_for = round.also_answers_for;
         lane.apply_indexed(&round.slots, &index.slots, output);
         if let Some(submit) =
@@ -311,12 +347,18 @@ impl<S: StateMachine> Lanes<S> {
 }
 
 impl<S: StateMachine> Cell<S> {
-    fn new(setup: &Setup, index: usize, global: &GlobalState, backlogs: &MemoryBudget) -> Self {
+    fn new(
+        setup: &Setup,
+        serving_lanes: usize,
+        index: usize,
+        global: &GlobalState,
+        backlogs: &MemoryBudget,
+    ) -> Self {
         let &Setup { me, shard, lanes: count, .. } = setup;
         let lane = Lane::new(LaneConfig { me, shard, index, count }, global.clone());
         let lane = lane.with_backlog_limit(backlogs.share());
         let lane = lane
-            .with_feed_limit(setup.tuning.feed_bytes)
+            .with_part_of_feed(setup.tuning.feed_bytes, serving_lanes)
             .with_feed_page_cost(setup.tuning.feed_page_cost)
             .with_read_limits(setup.tuning.reads);
         Cell { lane, output: Output::default(), gauge: Gauge::new(setup.tuning.state_limit_bytes) }

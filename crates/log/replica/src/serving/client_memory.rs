@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use gridlog_execution::measurement::{ClientMemory, Measurement};
+use gridlog_protocol::client_memory::{Baseline, Held};
 use gridlog_protocol::wire::status::TenantUsage;
 use gridlog_protocol::wire::value::{Batch, Broadcast};
 use gridlog_protocol::{Context, Note, Time, client_memory, codec};
@@ -17,6 +18,11 @@ const CAPACITY_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct TenantMemory {
     /// As of the last measurement.
     pub usage: TenantUsage,
+    /// See [`Baseline::bytes_in_grace`].
+    pub in_grace_bytes: u64,
+    baseline: Option<Baseline>,
+    /// The session capacity that the free memory allowed at the last measurement.
+    most_sessions: u32,
     reports: Turn,
     next_report: Time,
 }
@@ -24,16 +30,20 @@ pub(crate) struct TenantMemory {
 impl TenantMemory {
     /// `limit_bytes` is the limit that the shard goes by.
     pub fn on_measured(&mut self, measurement: &Measurement, limit_bytes: u64) {
-        let ClientMemory { holdings, sessions: table, .. } = &*measurement.clients;
+        let ClientMemory { holdings, sessions: table, lanes } = &*measurement.clients;
         let result_bytes = holdings.iter().map(|&(_, bytes)| bytes).sum();
-        let other_bytes = measurement.usage.state_bytes.saturating_sub(result_bytes);
-        let pool_bytes = client_memory::results_pool_bytes(limit_bytes, other_bytes);
+        let state_bytes = measurement.usage.state_bytes;
+        let held = Held { limit_bytes, state_bytes, holdings, sessions: table.open, lanes: *lanes };
+        let baseline = self.baseline.get_or_insert_with(|| Baseline::of(held));
+        baseline.update(held);
+        self.in_grace_bytes = baseline.bytes_in_grace(held);
+        self.most_sessions = baseline.most_sessions(held);
         self.usage = TenantUsage {
             sessions: table.open,
             session_capacity: table.capacity,
             sessions_refused: table.refused,
             result_bytes,
-            over_budget: client_memory::over_budget(holdings, pool_bytes),
+            over_budget: baseline.over_budget(held),
         };
     }
 
@@ -41,6 +51,7 @@ impl TenantMemory {
     /// that arrives late, from before a restart, is corrected in the same way.
     pub fn report_capacity(&mut self, memory: &ClientMemory, cx: &mut Context) {
         let sessions = client_memory::session_capacity(cx.settings.state_limit_bytes, memory.lanes);
+        let sessions = sessions.min(self.most_sessions);
         let is_wrong = memory.sessions.own_capacity.is_some_and(|logged| logged != sessions);
         if is_wrong && cx.now >= self.next_report {
             self.next_report = cx.now + CAPACITY_REPORT_INTERVAL;

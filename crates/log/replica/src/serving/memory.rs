@@ -33,9 +33,11 @@ impl MemoryReporter {
         &mut self,
         shard: ShardId,
         measurement: &Measurement,
+        in_grace_bytes: u64,
         cx: &Context,
     ) -> Option<MemoryReport> {
-        let (current, logged) = (assess(shard, measurement, cx), &measurement.logged);
+        let (current, logged) =
+            (assess(shard, measurement, in_grace_bytes, cx), &measurement.logged);
         if let (State::Sent(sent), Some(own)) = (&self.state, logged.report_of(cx.me))
             && own.measured_ms >= sent.measured_ms
         {
@@ -65,10 +67,16 @@ impl MemoryReporter {
 }
 
 /// The report that this replica would make now, judged by the smallest limit in the shard.
-fn assess(shard: ShardId, measurement: &Measurement, cx: &Context) -> MemoryReport {
+fn assess(
+    shard: ShardId,
+    measurement: &Measurement,
+    in_grace_bytes: u64,
+    cx: &Context,
+) -> MemoryReport {
     let Measurement { log_ms, usage, logged, .. } = measurement;
     let limit_bytes = cx.settings.state_limit_bytes;
-    let restriction = usage.restriction(shard_limit_bytes(logged, cx), logged.in_force());
+    let restriction =
+        usage.restriction_beside(in_grace_bytes, shard_limit_bytes(logged, cx), logged.in_force());
     MemoryReport { shard, replica: cx.me, measured_ms: *log_ms, limit_bytes, restriction }
 }
 

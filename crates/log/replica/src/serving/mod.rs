@@ -164,6 +164,7 @@ impl Replica {
             round.budget = self.budgets.for_round(slot_bytes, cx);
             round.has_deferred_reads = self.budgets.has_deferred_reads();
             round.also_answers_for = self.second_answers.peer(self.shard, self.backlog(cx), cx);
+            round.state_bytes = self.state_bytes;
             self.progress.start_round(cx.now, is_repeat, to_confirm);
             cx.assign(Job::Run(Arc::new(round)));
         }
@@ -212,7 +213,9 @@ impl Replica {
         if !outcome.late_submissions.is_empty() && may_vote {
             self.submitter.submit_late(outcome.late_submissions, &self.links.proxies, cx);
         }
-        if let Some(measurement) = outcome.measurement {
+        if let Some(mut measurement) = outcome.measurement {
+            self.shard_limit_bytes = memory::shard_limit_bytes(&measurement.logged, cx);
+            measurement.usage.reserve(measurement.reserved_bytes, self.shard_limit_bytes);
             self.on_measured(&measurement, cx);
         }
     }
@@ -222,7 +225,6 @@ impl Replica {
     fn on_measured(&mut self, measurement: &Measurement, cx: &mut Context) {
         self.state_bytes = measurement.usage.state_bytes;
         self.positions_left = Some(measurement.positions_left);
-        self.shard_limit_bytes = memory::shard_limit_bytes(&measurement.logged, cx);
         self.is_shard_full = *measurement.logged.in_force() != Restriction::None;
         self.load.loads.lanes = measurement.clients.lanes as u32;
         self.load.loads.cores = cx.settings.cores.min(measurement.clients.lanes as f32);
@@ -231,7 +233,10 @@ impl Replica {
         if is_whole {
             self.tenants.report_capacity(&measurement.clients, cx);
         }
-        if is_whole && let Some(report) = self.memory.on_measured(self.shard, measurement, cx) {
+        if is_whole
+            && let Some(report) =
+                self.memory.on_measured(self.shard, measurement, self.tenants.in_grace_bytes, cx)
+        {
             self.submitter.report_memory(&report, cx);
         }
     }

@@ -292,6 +292,10 @@ impl Costs for Spy {
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         self.1.bytes_of_other_accounts()
     }
+
+    fn reserved_bytes(&self) -> Vec<(PartitionId, u64)> {
+        self.1.reserved_bytes()
+    }
 }
 
 #[deny(clippy::missing_trait_methods)]

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
-use gridlog_machine::parts::{ChangeFeed, Costs, Parts, Routing, Transactions, UnevenRepair};
+use gridlog_machine::parts::{
+    ChangeFeed, Costs, Parts, Reclaiming, Routing, Transactions, UnevenRepair,
+};
 use gridlog_machine::uneven::{Disputed, Duplicate, Items};
 use gridlog_machine::{Actions, Growth, Locks, Payload, Reading, Tally, Transaction, Voting};
 use gridlog_metadata::Namespace;
@@ -118,6 +120,7 @@ impl StateMachine for Spy {
         .with_transactions()
         .with_feed()
         .with_costs()
+        .with_reclaiming()
         .with_routing()
         .with_uneven_repair();
 
@@ -310,6 +313,25 @@ impl Costs for Spy {
 
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         self.namespace.bytes_of_other_accounts()
+    }
+
+    fn reserved_bytes(&self) -> Vec<(PartitionId, u64)> {
+        self.namespace.reserved_bytes()
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl Reclaiming for Spy {
+    fn is_dormant(&self) -> bool {
+        self.namespace.is_dormant()
+    }
+
+    fn expire(&mut self, position: Position) {
+        Reclaiming::expire(&mut self.namespace, position);
+    }
+
+    fn compact(&mut self, cursor: &[u8], budget_bytes: &mut u64) -> Option<Vec<u8>> {
+        self.namespace.compact(cursor, budget_bytes)
     }
 }
 

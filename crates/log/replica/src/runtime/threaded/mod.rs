@@ -1,6 +1,7 @@
 //! An executor with a thread for each lane, one for the journal writer and one for the checkpointer.
 
 mod checkpointing;
+mod compaction;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -16,6 +17,7 @@ use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::Verdict;
 
+use self::compaction::Passes;
 use crate::Setup;
 use crate::allocator::collect_own_pages;
 use crate::checkpoint::checkpointer::Checkpointer;
@@ -67,6 +69,7 @@ struct Board {
     /// A migration task or an operator's audit is waiting for the checkpointer, so the checkpoint stops
     /// pacing itself. The log is not trimmed during a migration.
     is_move_waiting: AtomicBool,
+    passes: Mutex<Passes>,
     stopping: AtomicBool,
 }
 
@@ -128,6 +131,7 @@ impl Threaded {
             busy_nanos: (0..setup.lanes).map(|_| AtomicU64::new(0)).collect(),
             journal_bytes_per_second: AtomicU64::new(0),
             is_move_waiting: AtomicBool::new(false),
+            passes: Mutex::new(Passes::new(setup.tuning.state_limit_bytes, setup.lanes)),
             stopping: AtomicBool::new(false),
         });
         let (lanes, journal_writer) =
@@ -231,8 +235,12 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         let has_hidden_work = round.repeat_through.is_some() || round.has_deferred_reads;
         let is_small = !has_hidden_work && round.size_bytes() <= SMALL_ROUND_BYTES;
         // While the copy guard is armed a round may have to wait, which the calling thread must
-        // not.
-        if alone && is_small && !self.journal_writer.copy_guard.is_armed() {
+        // not. Only the lanes' threads compact.
+        if alone
+            && is_small
+            && !self.journal_writer.copy_guard.is_armed()
+            && !self.board.passes.lock().is_running()
+        {
             return self.finish(&round, self.lanes.run_all(&round));
         }
         let parts = Mutex::new(Vec::with_capacity(lanes.len()));
@@ -251,7 +259,10 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     fn finish(&self, round: &Round, outcome: Outcome) {
         self.journal_writer.offer(&round.slots, &outcome.state_hashes);
         if let Some(measurement) = &outcome.measurement {
-            self.journal_writer.copy_guard.on_measured(measurement.usage.state_bytes);
+            let state_bytes = measurement.usage.state_bytes;
+            self.journal_writer.copy_guard.on_measured(state_bytes);
+            let resident_bytes = (self.journal_writer.tuning.resident_bytes)();
+            self.board.passes.lock().on_measured(resident_bytes.saturating_sub(state_bytes));
         }
         self.emit(Event::Ran(outcome));
         self.board.unfinished_rounds.fetch_sub(1, AcqRel);
@@ -276,6 +287,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                     let longest = self.journal_writer.tuning.reply_wait.saturating_mul(UNEVENNESS);
                     let grace = (start.elapsed() * UNEVENNESS).min(longest);
                     ahead.push_back((Instant::now() + grace, Arc::downgrade(&running)));
+                    self.compact(index, running.round.size_bytes());
                 }
                 Task::Help(reads) => self.lanes.help(&reads, &mut output),
                 Task::ReleaseMemory(done) => {

@@ -3,12 +3,14 @@
 //! A shard that is filling up stops its largest [accounts](gridlog_machine::parts::Costs::account_of) first. A volume
 //! that is spread would otherwise pass for many small ones.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use gridlog_machine::{PartitionId, StateMachine};
 
 use super::Namespace;
 use crate::api::{Op, ROOT_PARTITION, decode_command, partition_of};
+use crate::hidden::queue_of;
 use crate::store::{DirectoryId, EntryId, Packed};
 
 /// A split directory takes about as much memory as this many entries.
@@ -53,6 +55,31 @@ impl Namespace {
             shares.iter_mut().for_each(|(_, it)| *it = (bytes * u128::from(*it) / all) as u64);
         }
         shares
+    }
+
+    /// A dead file's row may be larger than the file was, and no delete is refused. So a volume that
+    /// collects reserves the difference for its files, wherever they are: in the tree, in its trash or
+    /// waiting for the reaper.
+    pub(super) fn bytes_for_dead_rows(&self) -> Vec<(PartitionId, u64)> {
+        if self.disposal.collecting.is_empty() {
+            return Vec::new();
+        }
+        let volumes = self.disposal.collecting.keys();
+        let mut by_queue =
+            BTreeMap::from_iter(volumes.map(|it| (queue_of(it), (partition_of(it), 0))));
+        let _ = self.store.directory(DirectoryId::ROOT).entries.scan_from(b"", |name, packed| {
+            if let Some(contents) = Packed(packed).contents()
+                && let Some((_, entries)) =
+                    by_queue.get_mut(&queue_of(&String::from_utf8_lossy(name)))
+            {
+                *entries += self.store.directory(contents).used.names;
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        let all: u64 = by_queue.values().map(|&(_, entries)| entries).sum();
+        let bytes = u128::from(self.store.growth_when_dead(all));
+        let share = |entries| (bytes * u128::from(entries) / u128::from(all.max(1))) as u64;
+        by_queue.into_values().map(|(home, entries)| (home, share(entries))).collect()
     }
 
     fn split_weight(&self, id: EntryId) -> u64 {

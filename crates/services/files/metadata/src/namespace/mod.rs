@@ -60,7 +60,7 @@ use std::ops::ControlFlow;
 use gridlog_machine::cache::{fetch, fetch_line};
 use gridlog_machine::checked::Checked;
 use gridlog_machine::parts::{
-    ChangeFeed, Costs, Parts, Release01Replay, Routing, Transactions, UnevenRepair,
+    ChangeFeed, Costs, Parts, Reclaiming, Release01Replay, Routing, Transactions, UnevenRepair,
 };
 use gridlog_machine::uneven::{Disputed, Duplicate, Items};
 use gridlog_machine::{
@@ -117,6 +117,7 @@ impl StateMachine for Namespace {
         .with_transactions()
         .with_feed()
         .with_costs()
+        .with_reclaiming()
         .with_labels()
         .with_routing()
         .with_uneven_repair()
@@ -194,7 +195,7 @@ impl StateMachine for Namespace {
     }
 
     fn size_bytes(&self) -> u64 {
-        self.store.size_bytes() + self.layout.size_bytes()
+        self.store.size_bytes() + self.layout.size_bytes() + self.departures.size_bytes()
     }
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
@@ -320,6 +321,24 @@ impl Costs for Namespace {
 
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         self.bytes_of_guest_volumes()
+    }
+
+    fn reserved_bytes(&self) -> Vec<(PartitionId, u64)> {
+        self.bytes_for_dead_rows()
+    }
+}
+
+impl Reclaiming for Namespace {
+    fn is_dormant(&self) -> bool {
+        self.store.size_bytes() == 0 && self.layout.is_empty() && self.digest() == 0
+    }
+
+    fn expire(&mut self, position: Position) {
+        self.forget_departures(position);
+    }
+
+    fn compact(&mut self, cursor: &[u8], budget_bytes: &mut u64) -> Option<Vec<u8>> {
+        self.store.relocate(cursor, budget_bytes)
     }
 }
 

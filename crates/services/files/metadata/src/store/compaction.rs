@@ -1,4 +1,4 @@
-//! Gives back the memory of deleted directories.
+//! Gives back the memory of deleted directories, and the allocator's pages that deleted entries leave nearly empty.
 //!
 //! A deleted directory leaves a free place in the table, for the next directory that is made. Free
 //! places are not counted in the store's size. So once they take a noticeable part of it, the last
@@ -18,6 +18,21 @@ const STEP_DIVISOR: usize = 64;
 const LEAST_STEP_PLACES: usize = 4096;
 
 impl Store {
+    /// See [`Reclaiming::compact`](gridlog_machine::parts::Reclaiming::compact). The cursor is a place in
+    /// the table, and then a name.
+    pub fn relocate(&mut self, cursor: &[u8], budget_bytes: &mut u64) -> Option<Vec<u8>> {
+        let (first, mut name) = cursor.split_first_chunk().unwrap_or((&[0; 4], &[]));
+        (u32::from_le_bytes(*first)..self.directories.len() as u32).find_map(|place| {
+            let from = std::mem::take(&mut name);
+            let next = match *budget_bytes {
+                0 => Some(from.to_vec()),
+                _ => self.directory_mut(DirectoryId(place)).entries.relocate(from, budget_bytes),
+            };
+            *budget_bytes = budget_bytes.saturating_sub(Directory::BYTES as u64);
+            next.map(|name| [&place.to_le_bytes(), &name[..]].concat())
+        })
+    }
+
     /// After this, every [`DirectoryId`] from before it is stale.
     #[inline]
     pub(super) fn compact_if_sparse(&mut self) {

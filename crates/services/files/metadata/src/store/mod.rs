@@ -37,6 +37,12 @@ pub use subtrees::{ExportSize, Extent, Names, Subtrees};
 use table::Table;
 pub use usage::Usage;
 
+/// The most that the row of a dead file is counted as, beside its ID and its details: a name of 18 bytes,
+/// two dates, a version, a wall clock and seven bytes more.
+const DEAD_ROW_BYTES: usize = 46;
+/// The least that a file is counted as, beside the same.
+const LEAST_FILE_BYTES: usize = 17;
+
 /// A place in the table of directories. It differs between replicas, and is stale once any entry
 /// has been changed by [`Store::set`] or [`Store::rename`], which may compact the table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +108,8 @@ impl Occupant {
 struct Summary {
     digest: u64,
     bytes: u64,
+    /// How much more the files would take as rows in a queue of dead files.
+    shortfall_bytes: u64,
 }
 
 impl Summary {
@@ -109,23 +117,27 @@ impl Summary {
         let digest = entry_digest(parent_id, name, packed);
         let directory_bytes = packed.contents().map_or(0, |_| Directory::bytes_with(name));
         let bytes = ENTRY_OVERHEAD_BYTES + name.len() + packed.charged_bytes() + directory_bytes;
-        Summary { digest, bytes: bytes as u64 }
+        let shortfall_bytes =
+            (DEAD_ROW_BYTES + packed.lasting_bytes()).saturating_sub(bytes) as u64;
+        Summary { digest, bytes: bytes as u64, shortfall_bytes }
     }
 
     fn of_limits(directory: &Directory) -> Summary {
         let limits = directory.limits();
         let bytes = if limits == Usage::UNLIMITED { 0 } else { Directory::LIMITS_BYTES as u64 };
-        Summary { digest: limits_digest(directory.id(), limits), bytes }
+        Summary { digest: limits_digest(directory.id(), limits), bytes, shortfall_bytes: 0 }
     }
 
     fn add(&mut self, other: Summary) {
         self.digest = self.digest.wrapping_add(other.digest);
         self.bytes += other.bytes;
+        self.shortfall_bytes += other.shortfall_bytes;
     }
 
     fn remove(&mut self, other: Summary) {
         self.digest = self.digest.wrapping_sub(other.digest);
         self.bytes -= other.bytes;
+        self.shortfall_bytes -= other.shortfall_bytes;
     }
 }
 
@@ -175,6 +187,13 @@ impl Store {
     /// few free places that compaction leaves. It depends on the contents alone.
     pub fn size_bytes(&self) -> u64 {
         let bytes = self.summary.bytes + self.leases.bytes;
+        bytes + bytes / 4
+    }
+
+    /// At most how much [`size_bytes`](Self::size_bytes) grows if any `count` files are queued as dead.
+    pub fn growth_when_dead(&self, count: u64) -> u64 {
+        let most = count.saturating_mul((DEAD_ROW_BYTES - LEAST_FILE_BYTES) as u64);
+        let bytes = self.summary.shortfall_bytes.min(most);
         bytes + bytes / 4
     }
 

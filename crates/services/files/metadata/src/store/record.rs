@@ -361,6 +361,14 @@ impl<'a> Packed<'a> {
         self.0.len() - (end - start) - moved_at + dates + VERSION_BYTES + grant
     }
 
+    /// The length of its ID and its details, which a dead file's row takes over as they are.
+    #[inline]
+    pub(super) fn lasting_bytes(self) -> usize {
+        let details = self.flags().has(Flags::FORMAT_4) && self.flags().has(Flags::DETAILS);
+        let details = if details { self.0.len() - end_of_grant(self.0).expect(WHOLE) } else { 0 };
+        end_of_numbers(1, self.0).expect(WHOLE) - 1 + details
+    }
+
     /// The encoded [`Record::moved_at`] of a directory that has been renamed.
     #[inline]
     fn moved_at(self) -> Option<&'a [u8]> {

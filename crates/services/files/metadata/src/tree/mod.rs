@@ -209,6 +209,27 @@ impl Tree {
         }
     }
 
+    /// Moves leaves to new allocations, from the one where `from` belongs, and takes their sizes off the
+    /// budget. Returns the name from which to go on if the budget ends first.
+    pub fn relocate(&mut self, from: &[u8], budget_bytes: &mut u64) -> Option<Vec<u8>> {
+        match self {
+            Tree::Leaf(page) => {
+                page.relocate();
+                *budget_bytes = budget_bytes.saturating_sub(page.as_bytes().len() as u64);
+                None
+            }
+            Tree::Branch(branch) => {
+                let (first, branch) = (branch.index_of(from), Arc::make_mut(branch));
+                (first..branch.children.len()).find_map(|index| {
+                    if index > first && *budget_bytes == 0 {
+                        return Some(branch.separators.get(index - 1).to_vec());
+                    }
+                    branch.children[index].edit(|child| child.relocate(from, budget_bytes))
+                })
+            }
+        }
+    }
+
     /// Adds a leaf, which is not empty, beyond the last.
     pub fn append(&mut self, leaf: Page) -> Result<(), OutOfOrder> {
         let Some(last) = self.last_name() else {

@@ -277,6 +277,11 @@ impl Page {
         self.seal();
     }
 
+    /// Copies all of it, with its seal, to memory that comes from the allocator and not from the spares.
+    pub fn relocate(&mut self) {
+        self.0 = Arc::from(&self.0[..]);
+    }
+
     fn sealed(bytes: Arc<[u8]>) -> Page {
         let mut page = Page(bytes);
         page.seal();

@@ -1,6 +1,7 @@
 //! A partition that has been stopped for memory does not grow, and can still be emptied.
 
-use gridlog_machine::{Growth, StateMachine, codec};
+use gridlog_machine::parts::{Costs, Reclaiming};
+use gridlog_machine::{Growth, Position, StateMachine, codec};
 use gridlog_metadata::api::*;
 use gridlog_metadata::{ImportBatch, NewEntry};
 use rand::prelude::*;
@@ -166,4 +167,61 @@ fn no_sequence_of_operations_grows_a_stopped_partition() {
         }
     }
     assert!(succeeded > 500, "only {succeeded} writes succeeded");
+}
+
+#[test]
+fn deleting_files_that_are_collected_takes_no_more_than_was_reserved() {
+    let mut service = Service::with(&["/v/", "/v/d/"]);
+    (service.at.wall_ms, service.at.log_ms) = (WALL_MS, 1 << 30);
+    let paths = Vec::from_iter((0..200).map(|it| format!("/v/d/{it:0width$}", width = it % 40)));
+    paths.iter().for_each(|path| _ = service.run(create(path, 0)).unwrap());
+    let reserved = |service: &mut Service| {
+        service.partition(partition_of("v")).reserved_bytes().iter().map(|it| it.1).sum::<u64>()
+    };
+    assert_eq!(reserved(&mut service), 0);
+    service.run(Op::CollectSet { path: "/v", collection: Some(Collection::Files) }).unwrap();
+    for path in &paths {
+        let before = size_of_volume(&mut service, "v") + reserved(&mut service);
+        service.run(delete(path)).unwrap();
+        assert!(size_of_volume(&mut service, "v") + reserved(&mut service) <= before + 1, "{path}");
+    }
+    assert_eq!(reserved(&mut service), 0);
+}
+
+#[test]
+fn compaction_goes_through_all_entries_in_small_steps_and_changes_none() {
+    let mut service = Service::with(&["/v/", "/v/a/", "/v/b/"]);
+    for number in 0..1000 {
+        service.run(create(&format!("/v/{}/{number:0100}", ["a", "b"][number % 2]), 0)).unwrap();
+    }
+    let before = service.partition(partition_of("v")).clone();
+    let (mut after, mut cursor, mut steps) = (before.clone(), Some(Vec::new()), 0);
+    while let Some(from) = cursor {
+        (cursor, steps) = (after.compact(&from, &mut 1), steps + 1);
+        assert!(steps < 100);
+    }
+    let [mut old, mut new] = [Vec::new(), Vec::new()];
+    before.checkpoint(&mut old).and(after.checkpoint(&mut new)).unwrap();
+    assert!(steps > 1000 / 64 && old == new && after.audit().is_ok());
+}
+
+#[test]
+fn the_departures_of_leases_are_counted_and_expire_only_once_their_volume_is_gone() {
+    let mut service = Service::with(&["/v/", "/v/file", "/w/"]);
+    let token = service.acquire("/v/file", 60_000).unwrap();
+    service.run(mkdir("/v/d")).and(service.run(create("/v/d/f", 0))).unwrap();
+    service.acquire("/v/d/f", 60_000).unwrap();
+    service.run(rename("/v/d", "/w/d")).unwrap();
+    let size_after = |service: &mut Service, position| {
+        let mut home = service.partition(partition_of("v")).clone();
+        Reclaiming::expire(&mut home, Position(position));
+        home.size_bytes()
+    };
+    assert_eq!(size_after(&mut service, MAX_NUMBER), size_of_volume(&mut service, "v"));
+    service.run(Op::LeaseRelease { path: "/v/file", token }).unwrap();
+    service.run(delete("/v/file")).and(service.run(delete("/v"))).unwrap();
+    assert!(
+        service.partition(partition_of("v")).is_dormant() && size_after(&mut service, token) > 0
+    );
+    assert_eq!(size_after(&mut service, MAX_NUMBER), 0);
 }

@@ -13,6 +13,7 @@ use crate::namespace::entry::{answer, check_entry, growth};
 use crate::namespace::rename::Rename;
 use crate::store::{DirectoryId, Place, Record, Usage};
 
+#[allow(clippy::large_enum_variant, reason = "it lives only while one command runs")]
 enum Write<'a> {
     Nothing,
     Set(Option<Record>),

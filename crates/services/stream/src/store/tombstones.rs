@@ -1,0 +1,94 @@
+//! What is kept of deleted streams.
+//!
+//! **Invariant: a name never gives out a position twice.** A deleted stream leaves a *tombstone* with its
+//! end. From format 5 on, that of a long name is kept under a hash of the name. A volume's tombstones can
+//! also be *forgotten*: each partition then keeps only the highest of their ends, as a *floor* from which
+//! every new stream of the volume starts there.
+//!
+//! Both are stored as deleted streams. Their keys have a NUL, which no stream's name may have.
+
+use std::ops::Bound::{Included, Unbounded};
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Store, Stream};
+use crate::api::volume_of;
+use crate::records::{Mark, Records};
+
+/// The names in one partition have similar unseeded hashes.
+const SEED: u64 = 1;
+
+/// The key of a volume's floor. An empty `volume` stands for all.
+fn floor_key(volume: &str) -> String {
+    format!("{volume}/\0")
+}
+
+/// The key of a name's tombstone, if that is shorter than the name.
+fn short_key(name: &str) -> Option<String> {
+    let hash = xxh3_64_with_seed(name.as_bytes(), SEED);
+    Some(format!("{}{hash:016x}", floor_key(volume_of(name)))).filter(|it| it.len() < name.len())
+}
+
+impl Store {
+    /// What stands for a name that is not itself a key.
+    pub(super) fn tombstone_of(&self, name: &str) -> Option<&Stream> {
+        let floors =
+            || [volume_of(name), ""].into_iter().filter_map(|it| self.stored(&floor_key(it)));
+        let own = short_key(name).and_then(|key| self.stored(&key));
+        own.or_else(|| floors().max_by_key(|it| it.info().end))
+    }
+
+    /// Moves the tombstone of a stream that has just been deleted to its short key, if it has one.
+    pub(super) fn shorten_tombstone(&mut self, name: &str, end: u64) {
+        if let Some(key) = short_key(name) {
+            self.remove(name);
+            self.put_tombstone(&key, end);
+        }
+    }
+
+    /// Puts a name's tombstone under the name itself, before a stream is made there.
+    pub(super) fn recall(&mut self, name: &str) {
+        if !self.streams.contains_key(name)
+            && let Some(end) = self.tombstone_of(name).map(|it| it.info().end)
+        {
+            short_key(name).inspect(|key| self.remove(key));
+            self.put_tombstone(name, end);
+        }
+    }
+
+    /// The keys and the ends that [`forget`](Self::forget) would replace.
+    pub(super) fn tombstones_in(&self, volume: &str) -> Vec<(String, u64)> {
+        let prefix = if volume.is_empty() { String::new() } else { format!("{volume}/") };
+        let below = self.streams.range::<str, _>((Included(&*prefix), Unbounded));
+        let all = below
+            .take_while(|it| it.0.starts_with(&prefix))
+            .chain(self.streams.get_key_value(volume));
+        let (floor, mut tombstones) = (floor_key(volume), Vec::new());
+        for (key, stream) in all {
+            stream.check(key);
+            if stream.is_deleted && *key != floor {
+                tombstones.push((key.clone(), stream.info().end));
+            }
+        }
+        tombstones
+    }
+
+    /// Replaces the volume's tombstones by its floor, and returns how many there were.
+    pub(super) fn forget(&mut self, volume: &str) -> u64 {
+        let tombstones = self.tombstones_in(volume);
+        tombstones.iter().for_each(|(key, _)| self.remove(key));
+        if let Some(end) = tombstones.iter().map(|&(_, end)| end).max().filter(|&end| end > 0) {
+            self.put_tombstone(&floor_key(volume), end);
+        }
+        tombstones.len() as u64
+    }
+
+    /// It never lowers the end under a key.
+    fn put_tombstone(&mut self, key: &str, end: u64) {
+        let position = self.stored(key).map_or(end, |it| it.info().end.max(end));
+        self.change(key, |stream| {
+            stream.records = Records::starting_at(Mark { position, offset: 0 });
+            (stream.numbering, stream.is_deleted) = (Default::default(), true);
+        });
+    }
+}
