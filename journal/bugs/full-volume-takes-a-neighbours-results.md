@@ -1,9 +1,14 @@
 # full-volume-takes-a-neighbours-results
 
-**Open.** An independent test of the fixes found it, and its fault case has the same name.
+**Found by** an independent test of the fixes.
 
-- **Promise:** security.md: a full volume leaves room for smaller ones.
-- **Trigger:** limit 256 MiB. `quiet` numbers its writes without a floor, and holds 7.9 MiB of results, a quarter of its eighth. ANOTHER tenant fills its own volume. `quiet`'s share falls to 4 MiB, and its numbered creates and deletes are refused, in an unused session too. Unnumbered writes go on.
-- **Control:** the other tenant stops at half of the limit.
-- **Cause:** `client_memory::results_pool_bytes` shrinks every tenant's share, and not only that of a tenant whose volume is stopped.
-- **Seen:** 2 of 2, and the control passed.
+**How it showed.** A tenant held 7.9 MiB of results, a quarter of its share. Another tenant filled its own volume, and the first one's numbered creates and deletes were refused.
+
+**Cause.** The fix of [results-of-a-full-volume-stop-all](results-of-a-full-volume-stop-all.md) shrank the whole pool with the free memory, and judged all that a tenant held against it.
+
+**Fix.** The whole pool is a quarter of the limit again. Only what a tenant has added since the shard became nearly full is judged against the free memory.
+The least that it may add is now 2 MiB and not 4, which was more than a full volume leaves under a limit of 64 MiB. See [One count of memory](../one-count-of-memory.md).
+
+**Test.** The fault case of this name, and `a_tenant_keeps_its_results_and_may_add_sessions_when_another_fills_the_shard`.
+
+**Cost.** A replica that restarts takes what tenants then hold as their baseline, so each may add its share of the remainder once more.

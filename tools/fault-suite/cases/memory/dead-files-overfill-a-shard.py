@@ -12,9 +12,9 @@ from harness.case import CONTROL, main, need, say
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.programs import peak_mib
 
-LIMIT_MIB = int(os.environ.get("LIMIT_MIB", 48))
-GRACE_MIB = 32
 IS_LATE = os.environ.get("LATE") == "1"
+LIMIT_MIB = int(os.environ.get("LIMIT_MIB", 128 if IS_LATE else 48))
+GRACE_MIB = 32
 
 
 def scenario():

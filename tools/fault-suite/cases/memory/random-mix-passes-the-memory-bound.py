@@ -64,8 +64,8 @@ class Files:
         return flood(self.cluster, "loud", (f'{{"op":"set_attr","path":"{it}","data":"{data}"}}' for it in paths))
 
     def number_writes(self):
-        loud = self.cluster.client("--as", "loud")
-        sessions = [it for _ in range(LIMIT_MIB) if (it := loud("open_session").get("client"))]
+        loud = self.cluster.client("--as", "loud", timeout=1)
+        sessions = [it for _ in for_a_while(range(LIMIT_MIB)) if (it := loud("open_session").get("client"))]
         writes = (dict(op="delete", path="/loud/none", client=it, seq=n) for n in range(1, 600) for it in sessions)
         return flood(self.cluster, "loud", for_a_while(writes), timeout=1)
 
@@ -74,8 +74,8 @@ class Files:
 
     def make_volumes(self):
         volumes = [f"/small-{next(self.numbers)}" for _ in range(LIMIT_MIB * 20)]
-        flood(self.cluster, "many", (dict(op="mkdir", path=it) for it in volumes))
-        return flood(self.cluster, "many", (dict(op="delete", path=it) for it in volumes[::2]))
+        flood(self.cluster, "admin", (dict(op="mkdir", path=it) for it in volumes))
+        return flood(self.cluster, "admin", (dict(op="delete", path=it) for it in volumes[::2]))
 
 
 class Streams:

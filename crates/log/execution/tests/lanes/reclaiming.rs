@@ -116,7 +116,7 @@ fn notes_last_for_an_hour_and_then_give_back_all_their_memory() {
     let saved = cluster.slot();
     for has_note in [1, 0] {
         cluster.tick(HOUR_MS);
-        (0..1024).for_each(|_| _ = cluster.tick(0));
+        (0..1024).for_each(|_| cluster.tick(0));
         assert_eq!(read(&mut cluster), Reply::Result(vec![0, has_note]));
     }
     assert_eq!(

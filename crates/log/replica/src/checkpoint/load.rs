@@ -18,12 +18,16 @@ use gridlog_storage::checkpoint::{Floors, Journal, Origin, high_water};
 use super::journal_writer::JournalWriter;
 use super::replay_check::ReplayCheck;
 use super::snapshots::SnapshotReader;
+use crate::allocator::collect_own_pages;
 use crate::job::Loaded;
 use crate::lanes::{Lanes, pending_imports};
 use crate::sync::{Barrier, mpsc, thread};
 
-/// The lanes are balanced, and their feed is trimmed, once in this many pages of the journal.
-const PAGES_PER_BALANCE: usize = 32;
+/// The lanes meet at least once in this many pages of the journal. They are then balanced, their feed is
+/// trimmed, and they compact if that is due.
+const MOST_PAGES_PER_MEETING: u64 = 32;
+/// Between two meetings they also replay at most this fraction of the memory that is allowed beside the state.
+const ALLOWANCE_DIVISOR: u64 = 16;
 
 /// Consecutive slots of the journal.
 struct Page {
@@ -155,10 +159,21 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         meeting: &Barrier,
         check: &ReplayCheck,
     ) {
+        let step_bytes = self.lanes.allowance_bytes() / ALLOWANCE_DIVISOR;
+        let period =
+            (step_bytes / self.journal_writer.tuning.page_bytes).clamp(1, MOST_PAGES_PER_MEETING);
         for (index, page) in pages.enumerate() {
             check.on_replayed(self.lanes.replay(lane, &page.slots, &page.index));
-            if index % PAGES_PER_BALANCE == 0 {
-                self.lanes.meet_to_balance(meeting);
+            if index % period as usize == 0 {
+                collect_own_pages();
+                if meeting.wait().is_leader() {
+                    let sizes = (0..self.lanes.count()).map(|it| self.lanes.lock(it).size_bytes());
+                    self.lanes.review_compaction(sizes.sum());
+                    self.lanes.balance();
+                }
+                meeting.wait();
+                // No client waits for these lanes.
+                while self.lanes.compact(lane, usize::MAX) {}
             }
         }
     }

@@ -4,9 +4,11 @@
 //! every round and picks out its own records from a [`RoundIndex`], so lanes run in parallel. [`Lanes::run`] does one
 //! lane's part of a round, and [`merge`](mod@merge) combines the parts. [`shared_reads`] lets lanes
 //! that finish early help with the reads of another, [`balance`] moves partitions from busy lanes
-//! to idle ones, and [`gauge`] decides in which rounds memory is measured.
+//! to idle ones, and [`gauge`] decides in which rounds memory is measured. [`compaction`] frees the
+//! pages that deletes leave nearly empty.
 
 mod balance;
+mod compaction;
 mod gauge;
 pub(crate) mod merge;
 pub(crate) mod shared_reads;
@@ -23,6 +25,7 @@ use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
 
 use self::balance::Move;
+use self::compaction::Passes;
 use self::gauge::Gauge;
 use self::merge::merge;
 use self::shared_reads::{Done, Helpers, Nobody, PIECE_READS, SharedReads};
@@ -45,6 +48,7 @@ pub(crate) struct Lanes<S> {
     /// Present if there are more lanes than that.
     shared_feed: Option<Mutex<LoadingFeed>>,
     backlogs: MemoryBudget,
+    passes: Mutex<Passes>,
     cells: Vec<RwLock<Cell<S>>>,
     /// The current lane of each partition that balancing has moved. Holding this lock keeps
     /// partitions from moving. It must be taken before any lane's lock.
@@ -89,12 +93,14 @@ impl<S: StateMachine> Lanes<S> {
         let backlogs = MemoryBudget::new(setup.tuning.pending_backlog_bytes);
         let cell = |index| RwLock::new(Cell::new(setup, serving_lanes, index, &genesis, &backlogs));
         let cells = (0..setup.lanes).map(cell).collect();
+        let passes = Mutex::new(Passes::new(setup.tuning.state_limit_bytes, setup.lanes));
         let (moved, alteration) = Default::default();
         Lanes {
             setup: setup.clone(),
             serving_lanes,
             shared_feed,
             backlogs,
+            passes,
             cells,
             moved,
             alteration,

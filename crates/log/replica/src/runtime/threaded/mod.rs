@@ -1,7 +1,6 @@
 //! An executor with a thread for each lane, one for the journal writer and one for the checkpointer.
 
 mod checkpointing;
-mod compaction;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -17,7 +16,6 @@ use gridlog_protocol::{NodeId, StateMachine, Ticket};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::Verdict;
 
-use self::compaction::Passes;
 use crate::Setup;
 use crate::allocator::collect_own_pages;
 use crate::checkpoint::checkpointer::Checkpointer;
@@ -69,7 +67,6 @@ struct Board {
     /// A migration task or an operator's audit is waiting for the checkpointer, so the checkpoint stops
     /// pacing itself. The log is not trimmed during a migration.
     is_move_waiting: AtomicBool,
-    passes: Mutex<Passes>,
     stopping: AtomicBool,
 }
 
@@ -131,7 +128,6 @@ impl Threaded {
             busy_nanos: (0..setup.lanes).map(|_| AtomicU64::new(0)).collect(),
             journal_bytes_per_second: AtomicU64::new(0),
             is_move_waiting: AtomicBool::new(false),
-            passes: Mutex::new(Passes::new(setup.tuning.state_limit_bytes, setup.lanes)),
             stopping: AtomicBool::new(false),
         });
         let (lanes, journal_writer) =
@@ -239,7 +235,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         if alone
             && is_small
             && !self.journal_writer.copy_guard.is_armed()
-            && !self.board.passes.lock().is_running()
+            && !self.lanes.is_compacting()
         {
             return self.finish(&round, self.lanes.run_all(&round));
         }
@@ -261,8 +257,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         if let Some(measurement) = &outcome.measurement {
             let state_bytes = measurement.usage.state_bytes;
             self.journal_writer.copy_guard.on_measured(state_bytes);
-            let resident_bytes = (self.journal_writer.tuning.resident_bytes)();
-            self.board.passes.lock().on_measured(resident_bytes.saturating_sub(state_bytes));
+            self.lanes.review_compaction(state_bytes);
         }
         self.emit(Event::Ran(outcome));
         self.board.unfinished_rounds.fetch_sub(1, AcqRel);
@@ -287,7 +282,10 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                     let longest = self.journal_writer.tuning.reply_wait.saturating_mul(UNEVENNESS);
                     let grace = (start.elapsed() * UNEVENNESS).min(longest);
                     ahead.push_back((Instant::now() + grace, Arc::downgrade(&running)));
-                    self.compact(index, running.round.size_bytes());
+                    // Moving a page that a checkpoint shares makes a copy.
+                    if !self.journal_writer.copy_guard.is_armed() {
+                        self.lanes.compact(index, running.round.size_bytes());
+                    }
                 }
                 Task::Help(reads) => self.lanes.help(&reads, &mut output),
                 Task::ReleaseMemory(done) => {

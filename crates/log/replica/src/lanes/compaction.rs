@@ -9,9 +9,8 @@ use std::time::Duration;
 use gridlog_execution::Compaction;
 use gridlog_protocol::StateMachine;
 use gridlog_protocol::memory::Budget;
-use gridlog_storage::Fs;
 
-use super::Crew;
+use super::Lanes;
 use crate::allocator::collect_own_pages;
 use crate::sync::Instant;
 
@@ -55,12 +54,12 @@ impl Passes {
         }
     }
 
-    pub fn is_running(&self) -> bool {
+    fn is_running(&self) -> bool {
         self.lanes.iter().any(Option::is_some)
     }
 
     /// Begins a pass if one is due.
-    pub fn on_measured(&mut self, excess_bytes: u64) {
+    fn on_measured(&mut self, excess_bytes: u64) {
         self.least_excess_bytes = self.least_excess_bytes.min(excess_bytes);
         let has_grown =
             excess_bytes - self.least_excess_bytes > self.allowance_bytes / GROWTH_DIVISOR;
@@ -74,28 +73,41 @@ impl Passes {
     }
 }
 
-impl<S: StateMachine, F: Fs> Crew<S, F> {
-    /// Takes a lane's next step of a pass, after a round of this size. Moving a page that a checkpoint
-    /// shares makes a copy, so it waits while copies could pass the limit.
-    pub(super) fn compact(&self, lane: usize, round_bytes: usize) {
-        if self.journal_writer.copy_guard.is_armed() {
-            return;
-        }
-        let (from, waited) = match &mut self.board.passes.lock().lanes[lane] {
+impl<S: StateMachine> Lanes<S> {
+    /// What the bound on the process allows beside the state.
+    pub fn allowance_bytes(&self) -> u64 {
+        self.passes.lock().allowance_bytes
+    }
+
+    pub fn is_compacting(&self) -> bool {
+        self.passes.lock().is_running()
+    }
+
+    /// Begins a pass if one is due for a state of this size.
+    pub fn review_compaction(&self, state_bytes: u64) {
+        let resident_bytes = (self.setup.tuning.resident_bytes)();
+        self.passes.lock().on_measured(resident_bytes.saturating_sub(state_bytes));
+    }
+
+    /// Takes a lane's next step of a pass on that lane's thread, after a round of this size. Returns
+    /// whether the lane has further steps.
+    pub fn compact(&self, lane: usize, round_bytes: usize) -> bool {
+        let (from, waited) = match &mut self.passes.lock().lanes[lane] {
             Some((progress, stepped)) => (std::mem::take(progress), stepped.elapsed()),
-            None => return,
+            None => return false,
         };
-        let for_writes = BYTES_PER_ROUND_BYTE * round_bytes as u64;
+        let for_writes = BYTES_PER_ROUND_BYTE.saturating_mul(round_bytes as u64);
         let budget_bytes = for_writes.max(LEAST_BYTES_PER_MICROSECOND * waited.as_micros() as u64);
-        let mut locked = self.lanes.lock(lane);
+        let mut locked = self.lock(lane);
         let next = locked.compact(from, budget_bytes.min(MOST_STEP_BYTES));
-        self.lanes.collect_report();
+        self.collect_report();
         drop(locked);
         if next.is_none() {
             collect_own_pages();
         }
-        let mut passes = self.board.passes.lock();
+        let mut passes = self.passes.lock();
         passes.lanes[lane] = next.map(|next| (next, Instant::now()));
         passes.rest = LEAST_REST.max(passes.began.elapsed() * REST_FACTOR);
+        passes.lanes[lane].is_some()
     }
 }
