@@ -36,8 +36,8 @@ It found no test that hides a loss of data.
 | The promises D88, D90 and D98 | They had been reworded, and D88 was weaker | They have their words back. X29 records the gap in a restored stream |
 | `rolled-back-records-repeat-tokens` | It had been closed on a test whose restores share a machine | It is open again for new machines, with its former test |
 | The planted bug `trim-on-a-replica-and-its-successor` | It disabled another clause than its name says | It is aimed again, and the other edit has its own name. Neither has been run since |
-| The simulator's oracle of healing, `of_grid` | In two zones it lets a column of x, x, z grow again as x, x, x | **To do:** excuse only the zone of the unseated acceptor |
+| The simulator's oracle of healing, `of_grid` | In two zones it lets a column of x, x, z grow again as x, x, x | It now excuses only the zone of the unseated acceptor |
 | The generator and the model of the namespace | They stop collection only by force, so no model judges an unforced stop that races with deletes | **To do:** assert that one which succeeds leaves no file owed |
 | `check_knows_of_trash` | It allows a stale flag in every test | **To do:** allow that only after an upgrade or an uneven restore |
-| The healer's test of a successor that dies | It covers only the last spare. A fault that ends every successor now uses up a spare every five minutes | **To do:** bound the attempts, and reword the planted bug `healer-drops-a-dead-successor` |
+| The healer's test of a successor that dies | It covers only the last spare. A fault that ends every successor now uses up a spare every five minutes | [The attempts are bounded](bugs/dying-successors-use-up-the-spares.md), with a test. The planted bug `healer-drops-a-dead-successor` says what it now does |
 | The Go test of collectors | No test shows that only an administrator may force a stop, though the code demands it | **To do** |

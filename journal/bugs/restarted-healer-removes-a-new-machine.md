@@ -1,9 +1,13 @@
 # restarted-healer-removes-a-new-machine
 
-**Open.** An independent test of the fixes found it, and its fault case has the same name.
+**Found by** an independent test of the fixes for hosts and zones.
 
-- **Promise:** healing.md: an absent replica gets a successor "unless it has been added and not yet started".
-- **Trigger:** the leader nodes restart while `member replace --host` waits for its new machine. The healer uses up the spare and removes the twin. The command exits 1, and the shard has 4 replicas.
-- **Control:** the same wait with no restarts.
-- **Cause:** `is_awaited` in `RollCall::next_call` is only in memory, and false for every member at a first call. By reading, `healing on`, or a new `--absence`, resets it too (`set_delays`).
-- **Seen:** 2 of 2, and the control passed.
+**How it showed.** The leader nodes restarted while `member replace --host` waited for its new machine. The healer used up a spare and removed the new replica, and the command failed.
+
+**Cause.** Only the roll call's memory said that the replica had yet to be started. A restart, or a change of the healer's delays, cleared it.
+
+**Fix.** [A flag in the membership](../replica-flags.md) takes the place of that memory.
+
+**Test.** `a_new_replica_counts_as_unstarted_through_restarts_of_the_leaders`, and the fault case of this name.
+
+**Cost.** With healing on, one more change of membership follows the start of a new replica, unless another comes first. Before format 5 the healer waits for no new replica, as in release 0.2.

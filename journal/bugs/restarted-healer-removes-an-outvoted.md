@@ -1,9 +1,13 @@
 # restarted-healer-removes-an-outvoted
 
-**Open.** An independent test of the fixes found it, and its fault case has the same name.
+**Found by** an independent test of the fixes for hosts and zones.
 
-- **Promise:** healing.md, "No replica is removed while any of its shard has diverged".
-- **Trigger:** the outvoted replica is down, and the leader nodes restart one at a time. The healer rebuilds it from the wrong majority and removes it. `ls` shows the wrong name, and `health` says "All is well".
-- **Control:** no restarts. It stays, and `health` says that the replicas differ. (Even then the healer copies the shard to a spare, though healing.md says "only while ... none has diverged": `Plan::rebuild` asks only replicas that answer.)
-- **Cause:** `RollCall::has_diverged` is only in a leader's memory, and the majority keeps no record of the dissent. The same root as restarted-leader-forgets-a-dispute.
-- **Seen:** 2 of 2, and the control passed.
+**How it showed.** An outvoted replica was down, and the leader nodes restarted. The healer rebuilt it from the wrong majority and removed it, and `health` said that all was well.
+
+**Cause.** Only the leader nodes' memory said that it had diverged. Even with that, the rule for a rebuild asked only the replicas that answered.
+
+**Fix.** [A flag in the membership](../replica-flags.md) records the divergence. Rebuilds and removals ask one function, which reads it. `health` shows it while the replica is down.
+
+**Test.** `the_healer_keeps_an_outvoted_replica_that_it_has_never_heard`, and the fault case of this name.
+
+**Cost.** The shard is not healed until an operator has decided.

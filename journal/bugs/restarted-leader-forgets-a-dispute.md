@@ -1,10 +1,13 @@
 # restarted-leader-forgets-a-dispute
 
-**Open.** An independent test of the fixes found it, and its fault case has the same name.
+**Found by** an independent test of the fixes for hosts and zones.
 
-- **Promise:** operating.md, "Meanwhile no volume can be moved off its shard".
-- **Trigger:** the outvoted replica is stopped, and the leader node restarts. `volume move` succeeds, and after the manual's steps for a wrong majority /v has the wrong name.
-- **Control:** no restart of the leader node. The move is refused.
-- **Cause:** `Checkpoints::has_diverged` (leader/trim.rs), which `vet::sources` uses, is only in a leader's memory. A replica with no report counts as agreeing.
-- **Seen:** 2 of 2, and the control passed.
-- **Note:** the control ends at the refusal. Carried on to the manual's steps, it meets outvoted-replica-is-trimmed-past.
+**How it showed.** An outvoted replica was stopped, and the leader node restarted. `volume move` then took the wrong majority's copy to another shard.
+
+**Cause.** Only the leader nodes' memory said that the replica had diverged. One that had sent no report counted as agreeing.
+
+**Fix.** [A flag in the membership](../replica-flags.md) records the divergence.
+
+**Test.** `nothing_is_moved_off_the_shard_of_an_outvoted_replica_until_it_is_removed`, and the fault case of this name.
+
+**Cost.** Two changes of membership for each divergence.

@@ -128,6 +128,7 @@ impl Membership {
             settings,
             former_names: Default::default(),
             aliases: Default::default(),
+            flags: Default::default(),
             moved: Default::default(),
             copies: None,
             healing: Default::default(),

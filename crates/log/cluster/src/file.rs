@@ -219,6 +219,7 @@ impl File {
             settings: self.first_settings,
             former_names: Default::default(),
             aliases: Default::default(),
+            flags: Default::default(),
             moved: Default::default(),
             copies: self.copies,
             healing: Healing { delays: self.first_healing, ..Healing::default() },

@@ -150,6 +150,7 @@ impl Layout {
             settings: Default::default(),
             former_names: Default::default(),
             aliases: Default::default(),
+            flags: Default::default(),
             moved: Default::default(),
             copies: self.copies.map(usize::from),
             healing: Default::default(),

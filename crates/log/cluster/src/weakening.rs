@@ -48,7 +48,9 @@ impl Weakening {
             return of_a_node;
         }
         let once_grown = || {
-            let (before, after) = (grown(before)?, grown(after)?);
+            let mut after = after.is_shrunk().then(|| after.clone())?;
+            after.carry_unseated(before);
+            let (before, after) = (grown(before)?, grown(&after)?);
             new_concentration(&Risks::of(&before), &Risks::of(&after))
         };
         new_concentration(&was, &is)

@@ -120,7 +120,10 @@ fn any_repair(now: &Membership, rng: &mut SmallRng) -> Option<Repair> {
         }
         1 if now.is_shrunk() => {
             let places = columns.zip(&now.healing.unseated);
-            let spares: Option<Vec<_>> = places.map(|(it, &old)| spare_for(old, it, rng)).collect();
+            let third = |(column, &old): (&Vec<_>, _)| {
+                edit::spares(now).filter(|&it| sets.may_grow(it, old, column)).choose(rng)
+            };
+            let spares: Option<Vec<_>> = places.map(third).collect();
             spares.filter(|it| BTreeSet::from_iter(it).len() == it.len()).map(Repair::Grow)
         }
         1 if (now.grid.rows(), now.grid.write_quorum) == (3, 2) => {
@@ -180,7 +183,8 @@ fn neither_repairs_nor_unforced_orders_let_one_host_or_zone_lose_data() {
                 0 => any_repair(&now, &mut rng).map(|it| it.after(&now)),
                 _ => any_order(&now, &mut rng).filter(|it| Weakening::between(&now, it).is_none()),
             };
-            if let Some(next) = next {
+            if let Some(mut next) = next {
+                next.carry_unseated(&now);
                 assert_is_as_safe_as_said(&said, &next);
                 (now, made[step % 2]) = (next, made[step % 2] + 1);
             }

@@ -18,7 +18,7 @@ use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local, zone_
 use gridlog_log_client::Cluster;
 use gridlog_log_client::admin::health::Untested;
 use gridlog_log_client::admin::{self, Survey, health};
-use gridlog_protocol::membership::{Domain, zone_key};
+use gridlog_protocol::membership::{Domain, Flag, zone_key};
 use gridlog_protocol::readdressing::Addresses;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId, Slot};
 use tokio::time::{Instant, sleep};
@@ -311,7 +311,15 @@ impl Operator {
 
     /// Revoking is left to the operator, since a revoked node could not be told of its removal.
     pub fn explain_removal(&self, name: &str) {
-        eprintln!("removed {name}; its data folder is no longer needed");
+        let had_diverged = |it: &Arc<Membership>| {
+            it.with_flag(Flag::Diverged).any(|node| it.name_of(node) == name)
+        };
+        match self.initial.get().is_some_and(had_diverged) {
+            true => eprintln!(
+                "removed {name}, which had diverged; keep its data folder unless it was wrong"
+            ),
+            false => eprintln!("removed {name}; its data folder is no longer needed"),
+        }
         if self.cluster.revoked().is_some_and(|revoked| !revoked.contains(name)) {
             eprintln!("once it has stopped, withdraw its key with `gridlog certs revoke {name}`");
         }

@@ -3,6 +3,7 @@
 mod copies;
 pub(crate) mod encoding;
 mod fault_sets;
+mod flags;
 mod healing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::copies::CopyRule;
 pub use self::fault_sets::{Domain, FaultSet, FaultSets, HostId, host_key, zone_key};
+pub use self::flags::Flag;
 pub use self::healing::{Healing, HealingDelays, Repair};
 use crate::{
     ClusterSettings, Epoch, Fingerprint, Grid, LogFormat, LogId, NodeId, Placement, Setting,
@@ -125,6 +127,13 @@ pub struct Membership {
         deserialize_with = "encoding::in_text_only"
     )]
     pub aliases: BTreeMap<String, String>,
+    /// What every later leader must know of some replicas. Filled in by the leader, from format 5.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[serde(
+        serialize_with = "encoding::to_text_only",
+        deserialize_with = "encoding::in_text_only"
+    )]
+    pub flags: BTreeSet<(Flag, NodeId)>,
 }
 
 /// Why a membership could not work.

@@ -31,6 +31,7 @@ pub fn proxies(count: u32) -> Context {
         settings: Default::default(),
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

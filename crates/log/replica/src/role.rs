@@ -348,7 +348,7 @@ impl ReplicaRole for Replica {
         self.exporter.poll(cx);
         self.report_to_peers(self.durable(), cx);
         let period = DURABILITY_REPORT.period(cx.settings.patience);
-        if cx.every(&mut self.next_report, period) {
+        if cx.every(&mut self.next_report, period) | self.state_hashes.take_news() {
             let (durable, dispute) = (self.durable(), self.dispute(cx));
             cx.tell_leaders(ToLeader::Checkpointed { durable, dispute });
         }
@@ -537,11 +537,8 @@ impl Replica {
 
     /// An outvoted replica names itself, since the removal of no peer would decide in its favour.
     fn dispute(&self, cx: &Context) -> Option<Dispute> {
-        match self.state_hashes.opponent() {
-            Some(opponent) => Some(Dispute { opponent, durable: self.recoverable() }),
-            None if self.state_hashes.is_sound() => None,
-            None => Some(Dispute { opponent: cx.me, durable: Slot::default() }),
-        }
+        let opponent = self.state_hashes.opponent().unwrap_or(cx.me);
+        (!self.state_hashes.is_sound()).then(|| Dispute { opponent, durable: self.recoverable() })
     }
 
     pub(crate) fn is_loading(&self) -> bool {

@@ -177,6 +177,7 @@ fn a_cached_membership_comes_back_unless_it_is_damaged() {
         settings: Default::default(),
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

@@ -51,6 +51,7 @@ pub fn membership() -> Arc<Membership> {
         settings: Default::default(),
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

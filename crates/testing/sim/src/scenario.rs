@@ -278,6 +278,7 @@ pub fn unstaffed(shards: u16, write_quorum: usize, plain: bool) -> Membership {
         settings: Default::default(),
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

@@ -48,3 +48,9 @@ fn a_shard_of_which_only_a_successor_is_left_is_rebuilt_and_trimmed_again() {
 fn a_copy_of_a_vote_that_lost_is_not_taken_for_a_second_choice() {
     simulate_healing(9_104_968, false).expect("no promise is broken");
 }
+
+/// In this seed an operator passes a seat into the zone that a shrunk column has left.
+#[test]
+fn a_column_does_not_grow_into_a_zone_that_has_got_a_seat_meanwhile() {
+    simulate_healing(7_101_342, false).expect("no promise is broken");
+}

@@ -29,6 +29,7 @@ pub fn lane<S: StateMachine>(index: usize, count: usize) -> Lane<S> {
         settings: Default::default(),
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

@@ -73,6 +73,7 @@ pub fn membership(shards: u16) -> Membership {
         settings: ClusterSettings { session_ttl_ms: SESSION_TTL_MS, ..ClusterSettings::INITIAL },
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

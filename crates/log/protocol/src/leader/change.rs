@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::election::Probe;
+use super::flags::flags_of;
 use super::term::Term;
 use super::trim::Checkpoints;
 use super::vet::Copies;
@@ -66,8 +67,8 @@ pub(super) struct Change {
 pub(super) enum Asker {
     Operator((ConnId, Tag)),
     Upgrade,
-    /// See [`places`](super::places).
-    Places,
+    /// See [`places`](super::places) and [`flags`](super::flags).
+    Correction,
     Healer(Repair),
 }
 
@@ -166,7 +167,7 @@ impl Change {
     /// Whether another change may take its place: it has not yet paused the log, and is a repair, or a
     /// correction that waits for a quorum which the other change may bring.
     pub fn gives_way(&self) -> bool {
-        let is_stuck = matches!(self.asker, Asker::Places) && self.unelectable_since.is_some();
+        let is_stuck = matches!(self.asker, Asker::Correction) && self.unelectable_since.is_some();
         (self.repair().is_some() || is_stuck) && matches!(self.phase, Phase::Copying { .. })
     }
 
@@ -243,7 +244,7 @@ impl Change {
         let last = term.last();
         if term.committed() == last && self.slow_heir(last).is_none() {
             if self.slow_shard(last, checkpoints, cx).is_none() {
-                return Step::Propose(Box::new(self.entry(term, cx)));
+                return Step::Propose(Box::new(self.entry(term, checkpoints, cx)));
             }
             copied.get_or_insert(cx.now);
             self.call_roll(term, cx);
@@ -365,14 +366,16 @@ impl Change {
             .then(|| "the votes could not be copied: check that every column has a quorum".into())
     }
 
-    fn entry(&self, term: &Term, cx: &Context) -> Membership {
+    fn entry(&self, term: &Term, checkpoints: &Checkpoints, cx: &Context) -> Membership {
         let mut next = Membership {
             log: cx.log,
             since: term.committed().next(),
             former_names: cx.membership.names_missing_from(&self.next),
             moved: cx.membership.members_moved_by(&self.next),
+            flags: flags_of(&self.next, checkpoints, cx),
             ..Membership::clone(&self.next)
         };
+        next.carry_unseated(&cx.membership);
         let (mut seated, mut known_runs) =
             (cx.membership.grid.seated.clone(), cx.membership.grid.known_runs.clone());
         seated.retain(|&node, _| next.grid.column_of(node).is_some());
@@ -412,6 +415,10 @@ impl Change {
         asked.grid.roster = membership.grid.roster.clone();
         asked.former_names = membership.former_names.clone();
         asked.moved = membership.moved.clone();
+        asked.flags = membership.flags.clone();
+        if asked.is_shrunk() && membership.is_shrunk() {
+            asked.healing.unseated = membership.healing.unseated.clone();
+        }
         asked == *membership
     }
 
@@ -428,8 +435,8 @@ impl Change {
             (Asker::Operator((conn, tag)), outcome) => {
                 cx.answer(conn, &Response::Done { tag, outcome })
             }
-            (Asker::Healer(_) | Asker::Places, Ok(())) => {}
-            (Asker::Places, Err(why)) => tracing::warn!("the correction was not made: {why}"),
+            (Asker::Healer(_) | Asker::Correction, Ok(())) => {}
+            (Asker::Correction, Err(why)) => tracing::warn!("the correction was not made: {why}"),
             (Asker::Healer(_), Err(why)) => tracing::warn!("healing: the attempt failed: {why}"),
             (Asker::Upgrade, Ok(())) => {
                 tracing::info!(to = %self.next.format, "raised the log's format")

@@ -6,6 +6,7 @@
 mod active_proxies;
 mod change;
 mod election;
+mod flags;
 mod full_log;
 mod healer;
 mod holes;
@@ -132,7 +133,7 @@ impl Leader {
             }
             ToLeader::Need { slot } => self.on_need(from, slot, cx),
             ToLeader::Checkpointed { durable, dispute } => {
-                self.checkpoints.on_report(from, durable, dispute, self.progress, cx);
+                self.on_checkpointed(from, durable, dispute, cx)
             }
             // A spare hears of no trimming, so the votes from its time in a seat would stay for good.
             ToLeader::DiskFull if cx.membership.grid.column_of(from).is_none() => {
@@ -272,7 +273,7 @@ impl Leader {
             holds_shard: &holds_shard,
             wins_dispute: &wins_dispute,
             is_settled: &is_settled,
-            has_diverged: &|node| self.checkpoints.has_diverged(node),
+            diverged: self.checkpoints.diverged(cx),
         };
         vet::vet(&cx.membership, next, &health)
     }
@@ -326,6 +327,7 @@ impl Leader {
             self.active_proxies.poll(&self.proxies, &self.reaches, cx);
         }
         self.correct_places(cx);
+        self.log_divergence(cx);
         self.heal(cx);
         self.poll_change(cx);
         self.give_out_slots(cx);

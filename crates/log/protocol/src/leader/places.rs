@@ -99,7 +99,7 @@ impl Leader {
             && let Some(next) = self.places.correction(cx)
         {
             tracing::warn!(aliases = ?next.aliases, "correcting the nodes' hosts and zones");
-            self.change = Some(Change::new(Arc::new(next), Copies::new(), Asker::Places, cx));
+            self.change = Some(Change::new(Arc::new(next), Copies::new(), Asker::Correction, cx));
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Deciding how much of the log the acceptors may forget.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crate::membership::CopyRule;
+use crate::membership::{CopyRule, Flag};
 use crate::timeouts::{DISK_FULL_REPORT, DURABILITY_REPORT};
 use crate::wire::message::{Dispute, Progress};
 use crate::{Context, Membership, NodeId, Role, Slot, Time};
@@ -11,6 +11,8 @@ pub(super) struct Checkpoints {
     /// The rule of each shard that holds or follows any partition.
     rules: Vec<CopyRule>,
     reports: BTreeMap<NodeId, Report>,
+    /// The replicas that have reported a dispute, and no sound copy since.
+    disputing: BTreeSet<NodeId>,
     /// What was safe to trim at recent times, oldest first.
     history: VecDeque<(Time, Slot)>,
     disk_full_at: Option<Time>,
@@ -32,8 +34,8 @@ struct Report {
 
 impl Checkpoints {
     pub fn new(membership: &Membership) -> Checkpoints {
-        let (reports, history, disk_full_at) = Default::default();
-        Checkpoints { rules: rules_in_use(membership), reports, history, disk_full_at }
+        let (reports, disputing, history, disk_full_at) = Default::default();
+        Checkpoints { rules: rules_in_use(membership), reports, disputing, history, disk_full_at }
     }
 
     pub fn on_membership(&mut self, membership: &Membership) {
@@ -49,6 +51,12 @@ impl Checkpoints {
         Progress { trimmed, committed, .. }: Progress,
         cx: &Context,
     ) {
+        if dispute.is_some() {
+            self.disputing.insert(replica);
+        } else if durable > Slot::default() {
+            // A replica that has just started reports nothing saved, before it has read its verdict.
+            self.disputing.remove(&replica);
+        }
         let last = self.reports.get(&replica);
         let trimmed_before = last.map_or(trimmed, |last| last.trimmed);
         let is_stuck = last.is_some_and(|last| durable <= last.durable && durable < last.committed);
@@ -89,15 +97,21 @@ impl Checkpoints {
         })
     }
 
-    /// Whether some replica has lately said that its state differs from this one's.
-    pub fn is_disputed(&self, replica: NodeId, cx: &Context) -> bool {
-        let mut disputes = self.reports.keys().filter_map(|&node| self.recent(node, cx)?.dispute);
-        disputes.any(|it| it.opponent == replica)
+    /// The members whose state differs from a peer's, by their own reports or by the log.
+    pub fn diverged(&self, cx: &Context) -> BTreeSet<NodeId> {
+        let logged = cx.membership.with_flag(Flag::Diverged).filter(|&it| !self.is_settled(it, cx));
+        let all = logged.chain(self.disputing.iter().copied());
+        all.filter(|it| cx.membership.nodes.contains_key(it)).collect()
     }
 
-    /// Whether the replica's last report, however old, was that its state differs from a peer's.
-    pub fn has_diverged(&self, replica: NodeId) -> bool {
-        self.reports.get(&replica).is_some_and(|report| report.dispute.is_some())
+    pub fn has_heard(&self, replica: NodeId) -> bool {
+        self.reports.contains_key(&replica)
+    }
+
+    /// How far a replica's files last reached, whether or not their state is right.
+    fn reach(&self, replica: NodeId) -> Slot {
+        let reach = |it: &Report| it.dispute.map_or(it.durable, |dispute| dispute.durable);
+        self.reports.get(&replica).map(reach).unwrap_or_default()
     }
 
     fn recent(&self, replica: NodeId, cx: &Context) -> Option<&Report> {
@@ -126,9 +140,16 @@ impl Checkpoints {
 
     /// How far the log may be trimmed now.
     ///
-    /// It trails what is safe while any replica still needs the slots, for a limited time, since
-    /// catching up from the log is far cheaper than being rebuilt.
+    /// It never passes a replica that has diverged, even if the acceptors' disks are full. If that one is
+    /// right, only the log can bring it up to date.
     pub fn trim_point(&mut self, trimmed: Slot, cx: &Context) -> Slot {
+        let point = self.trim_point_by_copies(trimmed, cx);
+        self.diverged(cx).into_iter().map(|it| self.reach(it)).fold(point, Slot::min)
+    }
+
+    /// This trails what is safe while any replica still needs the slots, for a limited time, since
+    /// catching up from the log is far cheaper than being rebuilt.
+    fn trim_point_by_copies(&mut self, trimmed: Slot, cx: &Context) -> Slot {
         let membership = &cx.membership;
         let durable = |node| self.durable(node, cx).unwrap_or_default();
         let saved = self.rules.iter().map(|rule| rule.saved_by_enough(durable));

@@ -1,5 +1,7 @@
 //! Refusing a change of membership that would lose data or stop the cluster.
 
+use std::collections::BTreeSet;
+
 use crate::{Membership, NodeId, Role, ShardId};
 
 /// What the leader knows of the nodes.
@@ -12,7 +14,7 @@ pub(super) struct Health<'a> {
     pub wins_dispute: &'a dyn Fn(NodeId) -> bool,
     /// Whether a replica is up, with a checkpoint of this epoch. That includes all that it follows.
     pub is_settled: &'a dyn Fn(NodeId) -> bool,
-    pub has_diverged: &'a dyn Fn(NodeId) -> bool,
+    pub diverged: BTreeSet<NodeId>,
 }
 
 /// For each shard that loses a replica, stops being vacant or is promised more copies, how many
@@ -127,7 +129,7 @@ fn placement(now: &Membership, next: &Membership, health: &Health) -> Result<(),
 /// replica that is outvoted and right would drop the only right copy.
 fn sources(now: &Membership, next: &Membership, health: &Health) -> Result<(), String> {
     let (before, after) = (&now.placement, &next.placement);
-    for node in now.with_role(Role::Replica).filter(|&it| (health.has_diverged)(it)) {
+    for &node in &health.diverged {
         let Some(shard) = now.nodes[&node].shard.filter(|_| before != after) else { continue };
         let kept = after.finished().map.held_by(shard);
         if before.map.held_by(shard).union(&kept) != kept {

@@ -8,9 +8,9 @@
 //! Format 3 had no number, and state hashes cover its memberships' bytes, so those must stay as they
 //! were. They begin with the 0 or 1 of an `Option`, which no later format has for its number.
 //!
-//! Format 5 adds the aliases of hosts. Clients of format 4 must still read it, and would fail on a
-//! further field. So each alias is one more entry of `former_names`, as `ALIAS=HOST`. No command or file
-//! gives a node such a name.
+//! Format 5 adds the aliases of hosts and the flags of replicas. Clients of format 4 must still read it,
+//! and would fail on a further field. So each is one more entry of `former_names`, as `ALIAS=HOST` or
+//! `FLAG@NODE`. No command or file gives a node such a name.
 //!
 //! A membership of a later format than this release knows does not decode. So no node takes one up,
 //! votes for one, or runs the slots after one. Clients are the exception: see [`of_any_format`].
@@ -23,7 +23,7 @@ use std::sync::Arc;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{LogFormat, Membership, codec};
+use crate::{LogFormat, Membership, NodeId, codec};
 
 thread_local! {
     /// The format of the last membership that did not decode. The codec's errors carry no detail.
@@ -45,24 +45,31 @@ impl Serialize for Membership {
         match to.is_human_readable() || self.format == LogFormat::V3 {
             true => Membership::serialize(self, to),
             false => {
-                (Earlier(&with_aliases_as_names(self)), self.copies, &self.healing).serialize(to)
+                (Earlier(&with_additions_as_names(self)), self.copies, &self.healing).serialize(to)
             }
         }
     }
 }
 
-fn with_aliases_as_names(membership: &Membership) -> Cow<'_, Membership> {
+fn with_additions_as_names(membership: &Membership) -> Cow<'_, Membership> {
     let mut packed = Cow::Borrowed(membership);
     for (alias, host) in &membership.aliases {
         packed.to_mut().former_names.insert(format!("{alias}={host}"));
     }
+    for (flag, node) in &membership.flags {
+        packed.to_mut().former_names.insert(format!("{flag}@{node}"));
+    }
     packed
 }
 
-fn take_aliases_from_names(Membership { former_names, aliases, .. }: &mut Membership) {
+fn take_additions_from_names(Membership { former_names, aliases, flags, .. }: &mut Membership) {
     let pairs = former_names.iter().filter_map(|name| name.split_once('='));
     aliases.extend(pairs.map(|(alias, host)| (alias.into(), host.into())));
-    former_names.retain(|name| !name.contains('='));
+    let pairs = former_names.iter().filter_map(|name| name.split_once('@'));
+    flags.extend(
+        pairs.filter_map(|(flag, id)| Some((flag.parse().ok()?, NodeId(id.parse().ok()?)))),
+    );
+    former_names.retain(|name| !name.contains(['=', '@']));
 }
 
 impl<'de> Deserialize<'de> for Membership {
@@ -127,7 +134,7 @@ impl<'de> Visitor<'de> for Fields {
         };
         let OtherFields(mut others) = next(&mut fields)?;
         if format >= LogFormat::V5 {
-            take_aliases_from_names(&mut others);
+            take_additions_from_names(&mut others);
         }
         let (copies, healing) =
             if format == LogFormat::V3 { Default::default() } else { next(&mut fields)? };
@@ -237,11 +244,13 @@ mod tests {
     }
 
     #[test]
-    fn format_5_keeps_the_aliases_in_the_layout_of_format_4() {
+    fn format_5_keeps_the_aliases_and_flags_in_the_layout_of_format_4() {
         let mut it = membership(LogFormat::V5, None);
         it.former_names.insert("proxy-9".into());
         let mut as_format_4 = Membership { format: LogFormat::V4, ..it.clone() };
         it.aliases.insert("db1.example.com".into(), "db1".into());
+        it.flags.insert((crate::membership::Flag::Diverged, NodeId(7)));
+        as_format_4.former_names.insert("diverged@7".into());
         as_format_4.former_names.insert("db1.example.com=db1".into());
         assert_eq!(codec::encode(&it)[1..], codec::encode(&as_format_4)[1..]);
         assert_eq!(codec::decode(&codec::encode(&it)), Ok(it));

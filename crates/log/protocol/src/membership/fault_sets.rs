@@ -11,7 +11,7 @@ use std::net::Ipv6Addr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Member, Membership, NodeId};
+use crate::{Member, Membership, NodeId, Role};
 
 /// A kind of thing that may be lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
@@ -50,6 +50,7 @@ pub struct FaultSets {
     of_node: BTreeMap<NodeId, Vec<usize>>,
     unzoned: BTreeSet<NodeId>,
     servers: BTreeSet<NodeId>,
+    acceptors: Vec<NodeId>,
 }
 
 /// What all the spellings of one host have in common.
@@ -111,7 +112,8 @@ impl Membership {
         for (index, set) in sets.iter().enumerate() {
             set.nodes.iter().for_each(|&node| of_node.entry(node).or_default().push(index));
         }
-        FaultSets { sets, of_node, unzoned, servers }
+        let acceptors = self.with_role(Role::Acceptor).collect();
+        FaultSets { sets, of_node, unzoned, servers, acceptors }
     }
 }
 
@@ -163,6 +165,21 @@ impl FaultSets {
             let has_another = group.iter().any(|&it| it != old && set.has(it));
             loses_one || !has_another || self.is_whole_cluster(set)
         })
+    }
+
+    /// Whether `spare` may be the third of a shrunk `column`, which has left the place of `unseated`.
+    ///
+    /// A second seat in one host or zone is a write quorum. The column gets that back only if it had it,
+    /// and if the cluster has acceptors in too few hosts or zones for a column without one.
+    pub fn may_grow(&self, spare: NodeId, unseated: NodeId, column: &[NodeId]) -> bool {
+        let has_acceptor =
+            |set: &&FaultSet| self.acceptors.iter().any(|&it| self.is_surely_in(set, it));
+        let has_no_choice = |set: &FaultSet| {
+            self.is_whole_cluster(set)
+                || self.of_kind(set.domain).filter(has_acceptor).count() <= column.len()
+        };
+        let mut shared = self.with(spare).filter(|set| column.iter().any(|&it| set.has(it)));
+        self.may_replace(spare, unseated, column) && shared.all(has_no_choice)
     }
 
     /// How many of the `others` share a zone with `node`, and how many share its host.

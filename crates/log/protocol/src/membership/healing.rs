@@ -13,7 +13,8 @@ use crate::{Member, Membership, NodeId, Role};
 pub struct Healing {
     /// Healing is off without these.
     pub delays: Option<HealingDelays>,
-    /// While the grid is shrunk, the acceptor that gave up its seat in each column.
+    /// While the grid is shrunk, a node in the place that each column has left. At first it is the
+    /// acceptor that gave up its seat. The leader [keeps it up to date](Membership::carry_unseated).
     pub unseated: Vec<NodeId>,
     /// Each replica that is being replaced, with its successor.
     pub successors: BTreeMap<NodeId, NodeId>,
@@ -80,19 +81,41 @@ impl Membership {
     }
 
     /// Gives `spare` the seat that `old` has, if it has one.
-    ///
-    /// A shrunk column grows back into the place of the acceptor that left it. If `spare` fills that
-    /// place now, the place that `old` leaves is the one to grow into.
     pub fn pass_seat(&mut self, old: NodeId, spare: NodeId) {
-        let Some(column) = self.grid.column_of(old) else { return };
-        if self.is_shrunk() {
-            let former = self.healing.unseated[column];
-            if self.fault_sets().with(spare).any(|set| set.has(former) && !set.has(old)) {
-                self.healing.unseated[column] = old;
-            }
-        }
-        let seats = self.grid.columns[column].iter_mut();
+        let seats = self.grid.columns.iter_mut().flatten();
         seats.filter(|seat| **seat == old).for_each(|seat| *seat = spare);
+    }
+
+    /// Works out the place into which each shrunk column may grow, from the membership `before` this.
+    ///
+    /// If a seat has passed into that place, the one that the seat has left takes over. If the node
+    /// that marks the place has been removed, its nearest neighbour marks it.
+    pub fn carry_unseated(&mut self, before: &Membership) {
+        let is_as_wide = self.grid.columns.len() == before.grid.columns.len();
+        if !(self.is_shrunk() && before.is_shrunk() && is_as_wide) {
+            return;
+        }
+        let mut both = before.clone();
+        both.nodes.extend(self.nodes.clone());
+        let sets = both.fault_sets();
+        for (index, (was, is)) in before.grid.columns.iter().zip(&self.grid.columns).enumerate() {
+            let mut place = before.healing.unseated[index];
+            let leaving = was.iter().filter(|it| !is.contains(it));
+            for (&old, &new) in leaving.zip(is.iter().filter(|it| !was.contains(it))) {
+                if new == place || sets.with(new).any(|set| set.has(place) && !set.has(old)) {
+                    place = old;
+                }
+            }
+            if !self.nodes.contains_key(&place) {
+                let nearness = |it| sets.crowding(it, &[place]);
+                let neighbours = self.nodes.keys().copied().filter(|&it| {
+                    nearness(it) != [0, 0] && !is.contains(&it) && sets.may_replace(it, place, is)
+                });
+                let worth = |&it: &NodeId| (self.has_role(it, Role::Acceptor), nearness(it));
+                place = neighbours.max_by_key(worth).unwrap_or(place);
+            }
+            self.healing.unseated[index] = place;
+        }
     }
 }
 
@@ -125,6 +148,7 @@ impl Repair {
         let mut next = now.clone();
         next.epoch.0 += 1;
         self.apply(&mut next);
+        next.carry_unseated(now);
         next
     }
 

@@ -7,6 +7,7 @@ mod copies;
 mod cut_links;
 mod disks;
 mod fencing;
+mod flags;
 mod formatting;
 mod full_disks;
 mod grants;

@@ -26,6 +26,8 @@ const KEPT: usize = 64;
 pub(crate) struct StateHashes {
     pub own: VecDeque<StateHash>,
     verdict: Verdict,
+    /// The leaders have yet to be told of the verdict.
+    is_news: bool,
     theirs: BTreeMap<NodeId, Vec<StateHash>>,
     next_send: Time,
 }
@@ -53,6 +55,11 @@ impl Jury {
 impl StateHashes {
     pub fn is_sound(&self) -> bool {
         self.verdict == Verdict::Sound
+    }
+
+    /// Whether the verdict has changed since the last call.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.is_news)
     }
 
     /// The peer with which this replica has an undecided dispute.
@@ -123,7 +130,7 @@ impl StateHashes {
         let jury = Jury::of(shard, cx);
         let verdict = self.own.iter().fold(standing, |so_far, &own| self.weigh(so_far, own, &jury));
         if verdict != self.verdict {
-            self.verdict = verdict;
+            (self.verdict, self.is_news) = (verdict, true);
             cx.assign(Job::WriteVerdict(verdict));
             match self.complaint(cx) {
                 Some(complaint) => {

@@ -47,6 +47,7 @@ pub fn membership(replicas: u32) -> Membership {
         settings: ClusterSettings { session_ttl_ms: 24 * 3_600_000, ..ClusterSettings::INITIAL },
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

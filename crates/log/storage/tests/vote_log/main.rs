@@ -65,6 +65,7 @@ fn membership(since: u64) -> Record {
         settings: Default::default(),
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

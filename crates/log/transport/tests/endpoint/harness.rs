@@ -169,6 +169,7 @@ pub fn membership_of(peer: NodeId, address: impl ToString) -> Membership {
         settings: Default::default(),
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

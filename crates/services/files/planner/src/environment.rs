@@ -7,7 +7,7 @@ use gridlog_client::{Failure, Reader};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_protocol::wire::status::ReplicaStatus;
-use gridlog_protocol::{Membership, NodeId, PartitionId, Route};
+use gridlog_protocol::{Membership, NodeId, PartitionId, Route, ShardId};
 
 /// What moving entries takes: reads, writes and a clock.
 pub trait Writer: Reader {
@@ -33,4 +33,12 @@ pub struct Statistics {
     pub membership: Arc<Membership>,
     /// Those that answered.
     pub replicas: BTreeMap<NodeId, ReplicaStatus>,
+}
+
+impl Statistics {
+    /// Whether a replica of `shard` has diverged, by its own word or, if it is down, by the log's.
+    pub fn has_divergence(&self, shard: ShardId) -> bool {
+        let says_so = |node| self.replicas.get(&node).is_some_and(|it| it.diverged);
+        self.membership.has_divergence(shard) || self.membership.replicas_of(shard).any(says_so)
+    }
 }

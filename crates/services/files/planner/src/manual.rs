@@ -42,7 +42,7 @@ pub async fn split_at(
 
     let statistics = env.statistics().await.ok_or(Error::NoDestination)?;
     // The names may have parts on any shard, and an outvoted replica would drop its copy of them.
-    if statistics.replicas.values().any(|replica| replica.diverged) {
+    if statistics.membership.shards().into_iter().any(|it| statistics.has_divergence(it)) {
         return Err(Error::Diverged);
     }
     let view = View::of(&statistics);

@@ -99,7 +99,7 @@ impl View {
             let mut replicas: Vec<_> =
                 statistics.membership.replicas_of(shard).filter_map(answered).collect();
             // An outvoted replica may have the only right copy, and would drop a range that is moved.
-            if replicas.iter().any(|(_, replica)| replica.diverged) {
+            if statistics.has_divergence(shard) {
                 continue;
             }
             // One that is catching up seems busier than it is, but an overloaded shard may have no other.
@@ -305,5 +305,16 @@ mod tests {
             let view = View::of(&Statistics { membership, replicas });
             assert_eq!(view.is_down(PartitionId(1)), has_diverged);
         }
+    }
+
+    #[test]
+    fn a_shard_whose_diverged_replica_is_down_takes_part_in_no_move() {
+        let mut membership = Membership::clone(&testing::two_proxies().membership);
+        membership.nodes.values_mut().for_each(|it| it.shard = Some(ShardId(0)));
+        membership.flags.insert((gridlog_protocol::membership::Flag::Diverged, NodeId(2)));
+        let mut status = ReplicaStatus { serving: true, ..Default::default() };
+        status.loads.lanes = 1;
+        let (membership, replicas) = (membership.into(), [(NodeId(1), status)].into());
+        assert!(View::of(&Statistics { membership, replicas }).is_down(PartitionId(1)));
     }
 }

@@ -54,6 +54,7 @@ fn membership(shards: u16) -> Membership {
         settings: ClusterSettings { session_ttl_ms: SESSION_TTL_MS, ..ClusterSettings::default() },
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),

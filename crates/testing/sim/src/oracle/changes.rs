@@ -27,17 +27,25 @@ impl Changes {
     }
 
     /// The same change may be asked for twice. So each one in the log needs some request that was
-    /// not refused, unless it only raises the format to 4, or is within the healer's limits.
+    /// not refused, unless it only raises the format to 4, only changes flags, or is within the healer's limits.
     pub fn check(&self, log: &Log) -> Verdict {
         for (before, made) in log.memberships().iter().zip(&log.memberships()[1..]) {
             let (format, epoch) = (LogFormat::V4, made.epoch);
             let upgrade = Membership { format, epoch, ..Membership::clone(before) };
+            let unchanged = Membership { epoch, ..Membership::clone(before) };
+            let asked = || self.0.iter().filter(|it| asks_for(&it.next, made));
             let is_allowed = match made.format == before.format {
                 true if kind_of_repair(before, made).is_some() => true,
-                true => self.0.iter().any(|it| !it.is_refused && asks_for(&it.next, made)),
+                true if made.flags != before.flags && asks_for(&unchanged, made) => true,
+                true => asked().any(|it| !it.is_refused),
                 false => asks_for(&upgrade, made),
             };
-            require!(DefiniteRefusal, is_allowed, "epoch {} was refused, but made", made.epoch);
+            require!(
+                Durability,
+                is_allowed || asked().count() > 0,
+                "nobody asked for epoch {epoch}, and it is no repair that the healer may make"
+            );
+            require!(DefiniteRefusal, is_allowed, "epoch {epoch} was refused, but made");
             require!(Agreement, made.log == log.id(), "epoch {} names {:?}", made.epoch, made.log);
         }
         Ok(())
@@ -53,6 +61,10 @@ fn asks_for(asked: &Membership, made: &Membership) -> bool {
         filled.grid.roster = made.grid.roster.clone();
         filled.former_names = made.former_names.clone();
         filled.moved = made.moved.clone();
+        filled.flags = made.flags.clone();
+        if filled.is_shrunk() && made.is_shrunk() {
+            filled.healing.unseated = made.healing.unseated.clone();
+        }
         filled
     };
     asked.epoch == made.epoch && filled_in() == *made

@@ -21,7 +21,7 @@ pub fn kind_of_repair(before: &Membership, made: &Membership) -> Option<&'static
 }
 
 /// No column is put on fewer hosts or in fewer zones, except by the row that it loses. A new row is on
-/// a new host, and in a new zone if the cluster has three.
+/// a new host, and in a new zone. With fewer than three zones, it may be in that of the unseated acceptor.
 fn of_grid(before: &Membership, made: &Membership) -> Option<&'static str> {
     let is_more_crowded = |place: Place| {
         let crowding =
@@ -30,9 +30,15 @@ fn of_grid(before: &Membership, made: &Membership) -> Option<&'static str> {
         columns.any(|(old, new)| crowding(new) > crowding(old))
     };
     let has_three_zones = count(zone, made.nodes.keys().copied(), made) >= 3;
+    let returns_or_spreads = |((old, new), unseated): ((&Vec<_>, &Vec<_>), &NodeId)| {
+        let added = zone(new[2], made);
+        old.iter().all(|&it| zone(it, made) != added)
+            || made.nodes.contains_key(unseated) && zone(*unseated, made) == added
+    };
+    let grown = || before.grid.columns.iter().zip(&made.grid.columns).zip(&before.healing.unseated);
     match (before.grid.rows(), made.grid.rows()) {
         _ if is_more_crowded(host) => None,
-        (2, 3) if !has_three_zones => Some("healer_grew"),
+        (2, 3) if !has_three_zones && grown().all(returns_or_spreads) => Some("healer_grew"),
         _ if is_more_crowded(zone) => None,
         (3, 2) => Some("healer_shrank"),
         (2, 3) => Some("healer_grew"),

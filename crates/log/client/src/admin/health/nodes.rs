@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use gridlog_cluster::Domain;
+use gridlog_protocol::membership::Flag;
 use gridlog_protocol::wire::status::{ReplicaStatus, SILENT_SECONDS, Status};
 use gridlog_protocol::{NodeId, Slot};
 
@@ -23,7 +24,9 @@ pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Findin
         let all = [waiting(status), disk(status), lag, links(survey, status), expiry(status, now)];
         all.into_iter().flatten().map(|(kind, detail)| Finding::new(kind, &member.name, detail))
     });
-    let compared = unnoticed_divergence(survey).chain(missing_revocations(survey));
+    let compared = unnoticed_divergence(survey)
+        .chain(silent_divergence(survey))
+        .chain(missing_revocations(survey));
     let stray = |seed| Finding::new(Kind::StraySeed, seed, "it is in `seeds`, and is no server");
     let seeds = survey.stray_seeds.iter().map(stray);
     let authority = authority_expiry(survey, now);
@@ -55,6 +58,16 @@ fn unnoticed_divergence(survey: &Survey) -> impl Iterator<Item = Finding> {
             Finding::new(Kind::ReplicaDiverged, format!("shard {}", it.shard), detail)
         },
     )
+}
+
+/// A replica that is down cannot say that it has diverged, but the log does.
+fn silent_divergence(survey: &Survey) -> impl Iterator<Item = Finding> {
+    let flagged =
+        survey.membership.with_flag(Flag::Diverged).filter_map(|it| survey.nodes.get(&it));
+    let detail = "it differed from its peers before it went down, and may be the one that is right; \
+                  the log is not trimmed until it is started or removed";
+    let down = flagged.filter(|it| it.status.is_err());
+    down.map(move |it| Finding::new(Kind::ReplicaDiverged, &it.member.name, detail))
 }
 
 /// The longest list of revoked names is taken to be the latest, whether a server or the asker has it.

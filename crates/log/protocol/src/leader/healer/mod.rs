@@ -18,7 +18,7 @@ use self::plan::{Plan, Proposal};
 use self::roll_call::{CALLS_PER_ABSENCE, RollCall};
 use super::Leader;
 use super::change::Change;
-use crate::membership::{HealingDelays, Repair};
+use crate::membership::{Flag, HealingDelays, Repair};
 use crate::wire::healing::HealerStatus;
 use crate::wire::message::Message;
 use crate::{Context, Membership, NodeId, Time};
@@ -142,6 +142,15 @@ impl Leader {
         let is_free = self.change.as_ref().is_none_or(Change::gives_way);
         if is_free && self.term.as_ref().is_some_and(|term| !term.is_ending()) {
             self.attempt_first_repair(delays, cx);
+            // The command that added a replica often makes another change soon, which logs this too.
+            let has_started = |node| self.healer.roll.calls_known(node) >= CALLS_PER_ABSENCE;
+            if cx
+                .membership
+                .with_flag(Flag::Unstarted)
+                .any(|it| has_started(it) && self.checkpoints.has_heard(it))
+            {
+                self.log_flags(cx);
+            }
         }
     }
 
@@ -155,7 +164,7 @@ impl Leader {
                 Err(obstacle) => obstacles.push(obstacle),
                 Ok(_) if first.is_some() => {}
                 // The roll call may be from before the dispute, which only an operator can decide.
-                Ok(Repair::Remove(node)) if self.checkpoints.is_disputed(node, cx) => {
+                Ok(Repair::Remove(node)) if self.is_of_diverged_shard(node, cx) => {
                     let name = now.name_of(node);
                     obstacles.push(format!("{name} is not removed: the shard's replicas differ"));
                 }
@@ -176,6 +185,11 @@ impl Leader {
                 Change::of_healer(Arc::new(repair.after(&now)), copies, repair, doublings, cx)
             });
         }
+    }
+
+    fn is_of_diverged_shard(&self, replica: NodeId, cx: &Context) -> bool {
+        let shard_of = |node| cx.membership.nodes[&node].shard;
+        self.checkpoints.diverged(cx).into_iter().any(|it| shard_of(it) == shard_of(replica))
     }
 
     /// Whether the successor of `old`, if it has one, has the shard on disk as of this epoch.

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::roll_call::{CALLS_PER_ABSENCE, RollCall, STEADY_CALLS};
-use crate::membership::{Domain, FaultSet, FaultSets, Repair};
+use crate::membership::{Domain, FaultSet, FaultSets, Flag, Repair};
 use crate::{Membership, NodeId, Role};
 
 /// At most one shard in this many is rebuilt at a time, or [`LEAST_REBUILDS`] if that is more.
@@ -15,6 +15,8 @@ const SHARDS_PER_REBUILD: usize = 10;
 const LEAST_REBUILDS: usize = 2;
 /// Machines of one model differ a little in their memory, so a spare may lack one part in this many.
 const MEMORY_TOLERANCE_PARTS: u64 = 50;
+/// Something in a shard may end every node that copies it. That may cost a replica this many spares.
+const MOST_LOST_SUCCESSORS: u32 = 3;
 
 /// A repair, or the reason why one that is needed cannot be made.
 pub type Proposal = Result<Repair, String>;
@@ -84,7 +86,7 @@ impl Plan<'_> {
         }
         let is_gone = |it| match is_short {
             true => self.roll.is_absent(it),
-            false => self.roll.missed(it) >= self.calls_to_rebuild && !self.roll.is_awaited(it),
+            false => self.roll.missed(it) >= self.calls_to_rebuild && !self.is_unstarted(it),
         };
         let is_paired = |it| pairs().any(|(old, new)| it == old || it == new);
         let mut gone = replicas.iter().copied().filter(|&it| is_gone(it) && !is_paired(it));
@@ -95,8 +97,7 @@ impl Plan<'_> {
             return Some(Err(format!("{old} is not rebuilt: its successor {new} is absent too")));
         };
         let obstacle = |why: &str| Some(Err(format!("{name} is not rebuilt: {why}")));
-        let words = || replicas.iter().filter_map(|&node| self.roll.word(node));
-        if words().any(|word| word.has_diverged) {
+        if self.differ(replicas) {
             return obstacle("the shard's replicas differ");
         }
         // If a command ends every replica that runs it, each successor would end too.
@@ -122,7 +123,7 @@ impl Plan<'_> {
         let [old_name, new_name] = [old, new].map(|it| self.now.name_of(it));
         let obstacle = |why: &str| Some(Err(format!("{old_name} is not removed: {why}")));
         let replicas = Vec::from_iter(self.now.replicas_of(self.now.nodes[&old].shard?));
-        if replicas.iter().any(|&it| self.roll.has_diverged(it)) {
+        if self.differ(&replicas) {
             return obstacle("the shard's replicas differ");
         }
         if self.is_serving(new) && self.roll.calls_saving(new) > 0 {
@@ -139,6 +140,15 @@ impl Plan<'_> {
         let has_failed =
             self.lacks_disk(new) || self.roll.missed(new).max(unsaved) >= self.calls_to_rebuild;
         let others = Vec::from_iter(replicas.into_iter().filter(|&it| it != new));
+        if self.roll.is_absent(new)
+            && !self.is_serving(old)
+            && self.roll.lost_successors(old) + 1 >= MOST_LOST_SUCCESSORS
+        {
+            return obstacle(&format!(
+                "{MOST_LOST_SUCCESSORS} successors have died, so no other spare is tried until you \
+                 start or remove {new_name}"
+            ));
+        }
         if has_failed && (self.is_serving(old) || self.blank_for(old, &others).is_some()) {
             return Some(Ok(Repair::Remove(new)));
         }
@@ -168,7 +178,7 @@ impl Plan<'_> {
         let mut all = Vec::new();
         for column in &self.now.grid.columns {
             for old in column.iter().copied().filter(|&it| self.is_overdue(it)) {
-                let spares = self.spares_for(old, column);
+                let spares = self.spares_for(old, |it| self.sets.may_replace(it, old, column));
                 if spares.is_empty() {
                     all.push(Err(format!(
                         "no spare acceptor answers in a zone that could take the seat of {}",
@@ -206,22 +216,23 @@ impl Plan<'_> {
             return obstacle("cannot grow until all its acceptors vote");
         }
         let places = self.now.grid.columns.iter().zip(&self.now.healing.unseated);
-        let choices = Vec::from_iter(places.map(|(column, &old)| self.spares_for(old, column)));
+        let choices = places
+            .map(|(column, &old)| self.spares_for(old, |it| self.sets.may_grow(it, old, column)));
+        let choices = Vec::from_iter(choices);
         let mut chosen = vec![None; choices.len()];
         if !(0..choices.len()).all(|it| assign(it, &choices, &mut chosen, &mut BTreeSet::new())) {
-            return obstacle("grows when a third zone has an acceptor for each column");
+            return obstacle(
+                "grows when each column has a spare where its acceptor was, or in a third zone",
+            );
         }
         Some(Ok(Repair::Grow(chosen.into_iter().flatten().collect())))
     }
 
-    /// The spares that may take the place that `old` has or had in `column`, the best first.
-    fn spares_for(&self, old: NodeId, column: &[NodeId]) -> Vec<NodeId> {
+    /// The spares that `suit` the place that `old` has or had, the best first.
+    fn spares_for(&self, old: NodeId, suit: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
         let seated = Vec::from_iter(self.now.grid.acceptors());
-        let is_fit = |&it: &NodeId| {
-            !seated.contains(&it)
-                && self.roll.word(it).is_some()
-                && self.sets.may_replace(it, old, column)
-        };
+        let is_fit =
+            |&it: &NodeId| !seated.contains(&it) && self.roll.word(it).is_some() && suit(it);
         let mut spares = Vec::from_iter(self.now.with_role(Role::Acceptor).filter(is_fit));
         spares.sort_by_cached_key(|&it| {
             let [_, seats_on_its_host] = self.sets.crowding(it, &seated);
@@ -234,6 +245,16 @@ impl Plan<'_> {
     /// Least for a node on the host of one of the `others`, and then for one in their zone.
     fn distance(&self, node: NodeId, others: &[NodeId]) -> impl Ord + use<> {
         Reverse(self.sets.crowding(node, others).map(|count| count > 0))
+    }
+
+    fn differ(&self, replicas: &[NodeId]) -> bool {
+        replicas
+            .iter()
+            .any(|&it| self.now.has_flag(it, Flag::Diverged) || self.roll.has_diverged(it))
+    }
+
+    fn is_unstarted(&self, replica: NodeId) -> bool {
+        self.now.has_flag(replica, Flag::Unstarted) && self.roll.calls_known(replica) == 0
     }
 
     fn lacks_disk(&self, replica: NodeId) -> bool {

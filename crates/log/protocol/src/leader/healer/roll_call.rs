@@ -24,8 +24,12 @@ struct Record {
     is_heard_elsewhere: bool,
     answered_in_a_row: u64,
     missed: u64,
-    /// It was added while this node was calling the roll, and has never been heard.
-    is_awaited: bool,
+    /// How many calls have ended since it was first heard.
+    known: u64,
+    /// For a replica: its successor at the last call, and how many have been removed as absent since
+    /// the replica itself was last saving.
+    successor: Option<NodeId>,
+    lost_successors: u32,
     /// For a replica: in how many calls in a row it has been saving the log.
     saving: u64,
     /// How many calls it has answered since it was last saving, and in how many of those it served.
@@ -51,6 +55,7 @@ impl RollCall {
         for (&node, it) in &mut self.0 {
             if is_saving(node) {
                 (it.saving, it.without_saving, it.serving_unsaved) = (it.saving + 1, 0, 0);
+                it.lost_successors = 0;
                 continue;
             }
             it.saving = 0;
@@ -64,6 +69,7 @@ impl RollCall {
     /// Ends one call, and returns the nodes to ask in the next.
     pub fn next_call(&mut self, membership: &Membership) -> Vec<NodeId> {
         let is_watched = |role| matches!(role, Role::Leader | Role::Acceptor | Role::Replica);
+        self.count_lost_successors(membership);
         self.0.retain(|id, _| membership.nodes.contains_key(id));
         let has_answered = |node| self.0.get(&node).is_some_and(|it| it.has_answered);
         let counts = membership.grid.is_read_quorum(has_answered);
@@ -71,16 +77,24 @@ impl RollCall {
             it.answered_in_a_row = if it.has_answered { it.answered_in_a_row + 1 } else { 0 };
             let is_heard = it.has_answered || it.is_heard_elsewhere;
             it.missed = if is_heard { 0 } else { it.missed + u64::from(counts) };
-            it.is_awaited &= !is_heard;
+            it.known += u64::from(is_heard || it.known > 0);
             (it.has_answered, it.is_heard_elsewhere) = (false, false);
         }
-        let is_awaited = !self.0.is_empty();
         for (&id, member) in &membership.nodes {
             if member.is_blank() || member.roles.iter().copied().any(is_watched) {
-                self.0.entry(id).or_insert_with(|| Record { is_awaited, ..Record::default() });
+                self.0.entry(id).or_default().successor =
+                    membership.healing.successors.get(&id).copied();
             }
         }
         self.0.keys().copied().collect()
+    }
+
+    fn count_lost_successors(&mut self, membership: &Membership) {
+        let is_lost = |new| !membership.nodes.contains_key(&new) && self.is_absent(new);
+        let bereft = self.0.iter().filter(|(_, it)| it.successor.is_some_and(is_lost));
+        for old in Vec::from_iter(bereft.map(|(&old, _)| old)) {
+            self.0.entry(old).and_modify(|it| it.lost_successors += 1);
+        }
     }
 
     /// The nodes that answered this node's own last call. Hearsay is left out, or two leader nodes
@@ -102,8 +116,13 @@ impl RollCall {
         self.missed(node) >= CALLS_PER_ABSENCE
     }
 
-    pub fn is_awaited(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|it| it.is_awaited)
+    /// How many calls have ended since the node was first heard.
+    pub fn calls_known(&self, node: NodeId) -> u64 {
+        self.0.get(&node).map_or(0, |it| it.known)
+    }
+
+    pub fn lost_successors(&self, replica: NodeId) -> u32 {
+        self.0.get(&replica).map_or(0, |it| it.lost_successors)
     }
 
     pub fn calls_saving(&self, replica: NodeId) -> u64 {

@@ -369,6 +369,7 @@ fn replicas_that_an_operator_has_yet_to_start_get_no_successor() {
     let mut rig = Rig::new();
     let new = [("x", "r3"), ("y", "r3"), ("z", "r3"), ("w", "r0")].map(|it| member(it.0, it.1));
     rig.now.nodes.extend((100..).map(NodeId).zip(new));
+    rig.now.flags.extend((100..104).map(|id| (Flag::Unstarted, NodeId(id))));
     rig.member("wr0").zone = "x".into();
     rig.start("xr3");
     assert_eq!(rig.heal(2 * REBUILD), "");
@@ -452,4 +453,50 @@ fn a_new_absence_begins_the_roll_call_afresh() {
     rig.healer.set_delays(Some(DELAYS));
     assert_eq!(rig.healer.next_call, Time::default());
     assert_eq!(rig.heal(ABSENCE - 1), "");
+}
+
+/// A leader of release 0.2 passes a seat and leaves `unseated` as it was.
+#[test]
+fn in_three_zones_no_column_grows_into_a_zone_that_it_has_whatever_it_has_left() {
+    let mut rig = Rig::new();
+    rig.now.grid.columns.truncate(1);
+    rig.stop("y xa1 xs za1 zs");
+    rig.heal(2 * ABSENCE);
+    rig.now.grid.columns[0][1] = rig.named("ys")[0];
+    rig.stop("za0");
+    rig.start("y");
+    assert_eq!(rig.heal(REBUILD), "");
+    rig.start("zs");
+    assert_eq!(rig.heal(ABSENCE), "growing the grid by seating zs");
+}
+
+#[test]
+fn a_grid_in_two_zones_grows_into_the_zone_of_an_acceptor_that_has_been_removed() {
+    let mut rig = Rig::new();
+    rig.now.grid.columns.truncate(1);
+    rig.now.nodes.values_mut().filter(|it| it.zone == "y").for_each(|it| it.zone = "x".into());
+    rig.stop("ya xa1 xs ys");
+    assert_eq!(rig.heal(2 * ABSENCE), "shrinking the grid by unseating ya0");
+    rig.now = Repair::Remove(rig.named("ya0")[0]).after(&rig.now);
+    assert_eq!(rig.heal(ABSENCE), "", "zone z has spares, and never had a write quorum");
+    rig.start("xs");
+    assert_eq!(rig.heal(ABSENCE), "growing the grid by seating xs");
+}
+
+#[test]
+fn a_shard_that_ends_every_successor_does_not_use_up_every_spare() {
+    let mut rig = Rig::new();
+    rig.now.nodes.insert(NodeId(100), member("y", "b3"));
+    rig.start("yb3");
+    rig.stop("yr0");
+    rig.heal(REBUILD);
+    for (dead, next) in [("yb0", "yb1"), ("yb1", "yb2")] {
+        rig.stop(dead);
+        assert_eq!(rig.heal(REBUILD + 2), format!("removing {dead}; rebuilding yr0 on {next}"));
+    }
+    rig.stop("yb2");
+    assert_eq!(rig.heal(3 * REBUILD), "");
+    assert!(rig.is_blocked_by("3 successors have died"));
+    rig.now = Repair::Remove(rig.named("yb2")[0]).after(&rig.now);
+    assert_eq!(rig.heal(1), "rebuilding yr0 on yb3");
 }

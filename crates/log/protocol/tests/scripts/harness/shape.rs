@@ -86,6 +86,7 @@ impl Shape {
             settings: Default::default(),
             former_names: Default::default(),
             aliases: Default::default(),
+            flags: Default::default(),
             moved: Default::default(),
             copies: None,
             healing: Default::default(),
