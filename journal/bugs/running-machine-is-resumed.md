@@ -8,7 +8,7 @@ An acknowledged file gave `not_found`, and the replicas diverged.
 **Cause.** A reverted process looks paused, so it stayed a voter. The proof that no protocol can help assumes that the remaining peers missed everything that the machine did after its snapshot. In a real revert they have not.
 
 **Fix.** From format 5, a server sends a *pulse* behind its urgent messages to another server, at most every 10 ms. The pulse has its incarnation, a count for that peer, and an echo of the peer's highest pulse.
-A process that is echoed a count above its own has gone back in time. It drops that round's effects, clears its resume record and starts again, so it counts as rebooted. Every server does this, since a reverted leader could give out a slot twice in one ballot.
+A process that is echoed a count above its own has gone back in time. It drops that round's effects, clears its resume record, [sets its votes aside](reverted-leader-poisons-its-acceptor.md) and starts again. Every server does this, since a reverted leader could give out a slot twice in one ballot.
 
 - **The count rises only when the peer echoes it.** We first meant to count ticks, and to compare the echo with the last count that was sent to that peer. But a node goes on sending while it is cut off, so it would have overtaken every echo.
 - **The echo comes first on each connection,** in the same write as the handshake, whose layout stays as it is. A caller now holds its messages until the callee has answered, as it already did with TLS.
@@ -30,5 +30,11 @@ A reverted process is not found out, and can lose writes, for as long as it deal
 - Servers that completed fewer than two round trips with it between the snapshot and the revert, or that have been restarted or reverted since. `a_reverted_process_finds_out_from_a_peer_that_has_not_heard_from_it_since_the_snapshot` shows that, and is expected to fail.
 - Servers that have since heard from another process of that node, since they echo only the latest. If an election admitted that process, the rosters keep the reverted one out.
 - Connections that carried nothing between the snapshot and the revert, and so survive it. The next pulse or new connection ends that.
+
+A [second value](reverted-leader-poisons-its-acceptor.md) of a reverted leader can still reach a replica in these cases:
+
+- The replica has started since the revert, and fetches from the machine's acceptor before that has found out.
+- The machine is rebooted before it finds out, and its column then has fewer than `R - Q + 1` voters. Two disks then differ, and nothing shows which is right. The model's `too-many-unnoticed-revert-and-power-cut-3x1q2` shows that.
+- No slot that was given out after the snapshot had been committed by the revert, so that its proposals are not late.
 
 Nothing is detected before `gridlog upgrade finish`.

@@ -11,7 +11,7 @@ use gridlog_protocol::audit_trail::AuditRecord;
 use gridlog_protocol::{
     BackupPlaces, Context, Effect, Formats, LogFormat, Membership, Readdressing,
 };
-use gridlog_storage::{DataDir, Location};
+use gridlog_storage::{DataDir, Location, reverted};
 
 use crate::NodeError;
 use crate::inbox::{News, Post};
@@ -30,6 +30,7 @@ enum Update {
     Places(BackupPlaces),
     Audit(AuditRecord),
     Location(Location),
+    DiscardRevertedVotes,
 }
 
 impl Cache {
@@ -58,6 +59,12 @@ impl Cache {
                 Update::Location(location) => {
                     if let Err(error) = dir.save_location(&location) {
                         tracing::warn!(%error, "could not save the folder's location");
+                    }
+                    Ok(())
+                }
+                Update::DiscardRevertedVotes => {
+                    if let Err(error) = reverted::discard(dir.fs().path()) {
+                        tracing::warn!(%error, "could not delete the votes that were set aside");
                     }
                     Ok(())
                 }
@@ -111,6 +118,15 @@ impl Cache {
 
     pub fn keep_location(&self, location: Location) {
         self.send(Update::Location(location));
+    }
+
+    /// This blocks, since the process ends next.
+    pub fn set_votes_aside(&self) -> io::Result<()> {
+        reverted::set_aside(self.dir.fs().path())
+    }
+
+    pub fn discard_reverted_votes(&self) {
+        self.send(Update::DiscardRevertedVotes);
     }
 
     fn send(&self, update: Update) {

@@ -84,8 +84,8 @@ pub enum NodeError {
     /// The program should start afresh, as after a reboot.
     #[error(
         "this process has gone back in time, since {0} has heard more from it than it remembers \
-         sending. Its machine was probably reverted to a snapshot, so do not vouch for its disk. \
-         The node must start again"
+         sending. Its machine was probably reverted to a snapshot. The node must start again, and an \
+         acceptor will catch up as from an empty disk"
     )]
     Reverted(String),
     #[error("this spare has been made a replica, so it must start again")]

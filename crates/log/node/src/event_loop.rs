@@ -65,6 +65,7 @@ pub struct EventLoop {
     pub resume: Option<ResumeFile>,
     /// Where the data folder is, if it does not say so yet.
     pub unsaved_location: Option<Location>,
+    pub has_caught_up: bool,
     pub executor: Option<Threaded>,
     /// Last, so that the folder stays locked while anything else may write to it.
     pub cache: Cache,
@@ -138,7 +139,11 @@ impl EventLoop {
         if let Some(peer) = pulses.known_later_by {
             let error = NodeError::Reverted(host.cx.membership.name_of(peer).into());
             // The record went back too, and would have the next process believed.
-            return self.keep_resume_record(None).and(Err(error));
+            self.keep_resume_record(None)?;
+            if self.votes.take().is_some() {
+                self.cache.set_votes_aside().map_err(VoteLogError::Io)?;
+            }
+            return Err(error);
         }
         for (peer, opening) in pulses.take_openings(&host.cx) {
             self.endpoint.set_opening(peer, opening);
@@ -224,7 +229,7 @@ impl EventLoop {
         self.edge.host.cx.effects = effects;
         self.votes.iter_mut().for_each(VoteWriter::flush);
         self.save_new_places();
-        self.save_location();
+        self.tidy_after_catching_up();
         self.auditor.save(&mut self.edge.host.cx, self.tls.as_ref(), &self.cache);
         Ok(())
     }
@@ -243,12 +248,13 @@ impl EventLoop {
         Ok(self.resume.as_ref().map_or(Ok(()), |file| file.keep(record))?)
     }
 
-    /// A folder stops counting as a copy once its acceptor votes.
-    fn save_location(&mut self) {
+    /// Once its acceptor votes, a folder stops counting as a copy, and needs no votes that were set aside.
+    fn tidy_after_catching_up(&mut self) {
         let host = &self.edge.host;
         let is_due = host.voter_in().is_some() && host.cx.membership.format >= LogFormat::V5;
-        if let Some(location) = self.unsaved_location.take_if(|_| is_due) {
-            self.cache.keep_location(location);
+        if is_due && !std::mem::replace(&mut self.has_caught_up, true) {
+            self.unsaved_location.take().into_iter().for_each(|it| self.cache.keep_location(it));
+            self.cache.discard_reverted_votes();
         }
     }
 

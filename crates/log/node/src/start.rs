@@ -163,6 +163,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         votes,
         resume,
         unsaved_location,
+        has_caught_up: false,
         executor: executor.map_err(NodeError::Replica)?,
         cache: Cache::spawn(dir, config.first.clone(), places, post)?,
     })

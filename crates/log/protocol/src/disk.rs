@@ -39,6 +39,8 @@ pub enum Record {
     Partners(Option<Partners>),
     /// The process with this name in the [`Roster`] has caught up on this disk. Replaces the earlier name.
     VoterName(Ballot),
+    /// Since format 5, deletes the vote for this slot. Voters have shown that it chose nothing.
+    Retract(Slot),
 }
 
 /// The voters that an acceptor serves with while some other is down. They include a write quorum.

@@ -2,6 +2,10 @@
 //!
 //! A new leader, a replica with a gap and an acceptor that is catching up all do this. They differ
 //! in whose answers they need, which is for them to judge.
+//!
+//! An acceptor that has restarted may hold a second value for a slot and ballot, if its machine was reverted
+//! together with the leader. So its votes count only where its column has too few voters, and never
+//! against a voter's of the same ballot.
 
 mod download;
 
@@ -13,7 +17,9 @@ pub(crate) use self::download::{Download, MAX_OPEN_FETCHES, ReadAhead};
 use crate::timeouts::listing_retry;
 use crate::wire::message::{Listing, Message, ToAcceptor};
 use crate::wire::vote::VoteHeader;
-use crate::{Ballot, Context, Grid, Incarnation, Mark, NodeId, Role, Slot, Ticket, Time};
+use crate::{
+    Ballot, Context, Grid, Incarnation, LogFormat, Mark, NodeId, Role, Slot, Ticket, Time,
+};
 
 /// Whose listing counts.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,8 +52,11 @@ pub(crate) struct Survey {
     pub heard: Time,
     /// The furthest that anyone has trimmed. Nothing can be concluded about slots up to here.
     pub trimmed: Slot,
-
+    /// Of the voters, until [`add_needed_disks`](Self::add_needed_disks).
     pub highest: BTreeMap<Slot, Sighting>,
+    /// The acceptors that have sent a page while they were not voters, and their votes by column.
+    recovering: BTreeSet<NodeId>,
+    of_recovering: BTreeMap<usize, BTreeMap<Slot, Sighting>>,
 }
 
 struct Cursor {
@@ -97,8 +106,9 @@ impl Survey {
             complete: BTreeMap::new(),
             heard: cx.now,
             trimmed: Slot::default(),
-
             highest: BTreeMap::new(),
+            recovering: BTreeSet::new(),
+            of_recovering: BTreeMap::new(),
         }
     }
 
@@ -110,6 +120,30 @@ impl Survey {
 
     pub fn has_finished(&self, acceptor: NodeId) -> bool {
         self.cursors.get(&acceptor).is_some_and(|cursor| cursor.next.is_none())
+    }
+
+    /// Whether every page of this acceptor so far has been a voter's.
+    pub fn is_voter(&self, acceptor: NodeId) -> bool {
+        !self.recovering.contains(&acceptor)
+    }
+
+    /// Whether the voters that have finished include one of each write quorum of this column.
+    pub fn has_voters_of(&self, column: usize, grid: &Grid) -> bool {
+        let counts = |&&node: &&NodeId| self.has_finished(node) && self.is_voter(node);
+        grid.columns[column].iter().filter(counts).count() >= grid.read_quorum()
+    }
+
+    /// Ends a survey that has asked other acceptors than voters.
+    pub fn add_needed_disks(&mut self, grid: &Grid) {
+        for (column, sightings) in std::mem::take(&mut self.of_recovering) {
+            let is_needed = !self.has_voters_of(column, grid);
+            // A vote for a change of membership may show that this grid has ended.
+            for seen in
+                sightings.into_values().filter(|it| is_needed || it.vote.membership.is_some())
+            {
+                seen.add_to(&mut self.highest);
+            }
+        }
     }
 
     /// The ballots in which a read quorum has listed its votes.
@@ -164,17 +198,46 @@ impl Survey {
             (cursor.resend, self.heard) = (cx.now, cx.now);
         }
         self.trimmed = self.trimmed.max(page.trimmed);
-
-        for vote in page.votes {
-            if self.highest.get(&vote.slot).is_none_or(|seen| seen.vote.ballot < vote.ballot) {
-                self.highest.insert(vote.slot, Sighting { vote, holder, others: SmallVec::new() });
-            } else if let Some(seen) = self.highest.get_mut(&vote.slot)
-                && seen.vote.ballot == vote.ballot
-                && seen.holder != holder
-                && !seen.others.contains(&holder)
-            {
-                seen.others.push(holder);
+        let highest = match (page.ballot, cx.membership.grid.column_of(holder)) {
+            (None, Some(column)) => {
+                self.recovering.insert(holder);
+                self.of_recovering.entry(column).or_default()
             }
+            _ => &mut self.highest,
+        };
+        for vote in page.votes {
+            Sighting { vote, holder, others: SmallVec::new() }.add_to(highest);
         }
+    }
+}
+
+impl Sighting {
+    /// Of two votes in one ballot, the first stays the holder's.
+    fn add_to(self, highest: &mut BTreeMap<Slot, Sighting>) {
+        match highest.get_mut(&self.vote.slot) {
+            Some(seen) if seen.vote.ballot > self.vote.ballot => {}
+            Some(seen) if seen.vote.ballot == self.vote.ballot => {
+                for node in self.others.into_iter().chain([self.holder]) {
+                    if node != seen.holder && !seen.others.contains(&node) {
+                        seen.others.push(node);
+                    }
+                }
+            }
+            _ => _ = highest.insert(self.vote.slot, self),
+        }
+    }
+}
+
+/// A request for whole votes. An acceptor other than the holder that listed them must not answer with
+/// unchecked ones, which could be of the same ballot and have another value.
+pub(crate) fn fetch_whole(
+    (asker, ticket): (Role, Ticket),
+    slots: Vec<Slot>,
+    is_to_holder: bool,
+    cx: &Context,
+) -> ToAcceptor {
+    match is_to_holder || cx.membership.format < LogFormat::V5 {
+        true => ToAcceptor::Fetch { asker, ticket, slots, shard: None },
+        false => ToAcceptor::FetchChecked { asker, ticket, slots },
     }
 }

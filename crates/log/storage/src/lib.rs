@@ -13,4 +13,4 @@ mod votes;
 pub use data_dir::{DataDir, DataDirError, Identity};
 pub use fs::{File, Fs, MemFs, RealFs, make_folder};
 pub use location::Location;
-pub use votes::{VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner};
+pub use votes::{VoteLog, VoteLogError, VoteLogOptions, VoteLogOwner, reverted};

@@ -2,11 +2,15 @@
 //!
 //! Holding a copy of someone else's vote is always safe. What matters in Paxos is that every
 //! proposal above a chosen one carries the chosen value, whoever happens to report it.
+//!
+//! That fails if a leader's machine is reverted, and the acceptor beside it votes for what it then proposes.
+//! So an acceptor takes the voters' votes in place of its own *unchecked* ones. If there are enough voters
+//! that an empty disk could catch up from them alone, it also deletes those that they lack.
 
 use super::ledger::Ledger;
 use super::space::Space;
 use crate::disk::{LOAD_LIMIT_BYTES, Record};
-use crate::survey::{Download, Expect, ReadAhead, Survey};
+use crate::survey::{Download, Expect, ReadAhead, Sighting, Survey};
 use crate::timeouts::listing_silence;
 use crate::wire::message::{Found, Progress};
 use crate::{Ballot, Context, Incarnation, NodeId, Note, Role, Slot, Ticket};
@@ -99,9 +103,25 @@ impl CatchUp {
                 ledger.hold_log(cx);
             }
             ledger.advance(Progress { committed: survey.trimmed, trimmed: survey.trimmed }, cx);
-            let sighted = std::mem::take(&mut survey.highest).into_values();
-            let wanted = sighted.filter(|seen| ledger.lacks(seen.vote.slot, seen.vote.ballot));
-            self.download.extend(wanted);
+            let grid = &cx.membership.grid;
+            survey.add_needed_disks(grid);
+            // The voters have every vote that this acceptor needs, up to here.
+            let covered = match self.goal {
+                Goal::Inherit { through, .. } => through,
+                Goal::Rejoin { .. } => {
+                    let has_voters =
+                        grid.column_of(cx.me).is_some_and(|it| survey.has_voters_of(it, grid));
+                    if has_voters { Slot::MAX } else { Slot::default() }
+                }
+            };
+            let sighted = std::mem::take(&mut survey.highest);
+            ledger.retract_unchecked(|slot| slot <= covered && !sighted.contains_key(&slot));
+            let is_wanted = |Sighting { vote, holder, .. }: &Sighting| {
+                ledger.lacks(vote.slot, vote.ballot)
+                    || vote.slot <= covered && ledger.is_unchecked(vote.slot)
+                    || survey.is_voter(*holder) && ledger.has_unchecked(vote.slot, vote.ballot)
+            };
+            self.download.extend(sighted.into_values().filter(is_wanted));
             self.stage = Stage::Downloading;
         }
         if let Stage::Downloading = self.stage {
@@ -121,10 +141,18 @@ impl CatchUp {
             }
             match self.goal {
                 Goal::Rejoin { name, .. } => {
+                    ledger.keep_unchecked(Slot::MAX);
                     ledger.record(Record::VoterName(name));
                     ledger.record(Record::Whole);
                 }
-                Goal::Inherit { copier, .. } => ledger.record(Record::Inherited(copier)),
+                Goal::Inherit { copier, through, .. } => {
+                    // Otherwise a later process would take the copies for unchecked votes.
+                    if ledger.log().is_some() {
+                        ledger.advance(Progress { committed: through, ..Progress::default() }, cx);
+                        ledger.record_progress();
+                    }
+                    ledger.record(Record::Inherited(copier));
+                }
             }
             self.stage = Stage::Syncing(ledger.flush(cx));
         }

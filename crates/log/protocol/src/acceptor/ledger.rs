@@ -1,6 +1,6 @@
 //! What an acceptor has promised and voted, and the replies that wait for that to reach the disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::recent_votes::RecentVotes;
@@ -8,7 +8,9 @@ use crate::disk::{DiskJob, Record, Recovered, WriteId};
 use crate::wire::assignment::Assignment;
 use crate::wire::message::{Message, Progress};
 use crate::wire::vote::{Vote, VoteHeader};
-use crate::{Ballot, Context, Effect, LogId, NodeId, Note, Slot, Ticket, Time, timeouts};
+use crate::{
+    Ballot, Context, Effect, LogFormat, LogId, NodeId, Note, Slot, Ticket, Time, timeouts,
+};
 
 /// When a stalled disk resumes, the vote log copies all of these while they are still held.
 const MAX_UNSYNCED_BYTES: usize = 16 << 20;
@@ -19,6 +21,12 @@ pub(super) struct Ledger {
     log: Option<LogId>,
     promised: Ballot,
     votes: BTreeMap<Slot, VoteHeader>,
+    /// The slots of the votes that this process found above its disk's committed slot, and has not yet
+    /// compared with its peers'. If the machine was reverted, a leader on it may have given those slots
+    /// out again, with other values. It could not commit them.
+    ///
+    /// Invariant: the committed slot on disk stays below all of these.
+    unchecked: BTreeSet<Slot>,
     recent: RecentVotes,
     progress: Progress,
     recorded_progress: Progress,
@@ -45,8 +53,13 @@ struct Write {
 }
 
 impl Ledger {
-    pub fn new(disk: Recovered) -> Ledger {
+    pub fn new(disk: Recovered, cx: &Context) -> Ledger {
+        let is_unchecked =
+            |&slot: &Slot| slot > disk.progress.committed && cx.membership.format >= LogFormat::V5;
+        // A vote for a change of membership is kept, since it may show that this grid has ended.
+        let commands = disk.votes.iter().filter(|vote| vote.membership.is_none());
         Ledger {
+            unchecked: commands.map(|vote| vote.slot).filter(is_unchecked).collect(),
             log: disk.log,
             promised: disk.promised,
             highest_synced: disk.votes.iter().map(|vote| vote.slot).max().unwrap_or_default(),
@@ -105,6 +118,33 @@ impl Ledger {
         slot > self.progress.trimmed && self.votes.get(&slot).is_none_or(|own| own.ballot < ballot)
     }
 
+    /// Whether it is known to hold another value for the same slot and ballot.
+    pub fn contradicts(&self, vote: &Vote) -> bool {
+        self.recent.get(vote.slot).is_some_and(|own| own.ballot == vote.ballot && own != vote)
+    }
+
+    pub fn is_unchecked(&self, slot: Slot) -> bool {
+        self.unchecked.contains(&slot)
+    }
+
+    /// Whether a voter's vote in `ballot` should take the place of an unchecked one of that ballot.
+    pub fn has_unchecked(&self, slot: Slot, ballot: Ballot) -> bool {
+        self.is_unchecked(slot) && self.votes[&slot].ballot == ballot
+    }
+
+    /// Deletes the unchecked votes for the slots that are `unwanted`.
+    pub fn retract_unchecked(&mut self, unwanted: impl Fn(Slot) -> bool) {
+        for slot in self.unchecked.extract_if(.., |&slot| unwanted(slot)) {
+            self.votes.remove(&slot);
+            self.records.push(Record::Retract(slot));
+        }
+    }
+
+    /// Ends the check of the votes up to `through`.
+    pub fn keep_unchecked(&mut self, through: Slot) {
+        self.unchecked.retain(|&slot| slot > through);
+    }
+
     pub fn is_congested(&self) -> bool {
         self.unsynced_bytes > MAX_UNSYNCED_BYTES
     }
@@ -131,8 +171,9 @@ impl Ledger {
         }
     }
 
+    /// Stores a vote that is news, or that takes the place of an unchecked one.
     pub fn vote(&mut self, vote: Vote) {
-        if !self.lacks(vote.slot, vote.ballot) {
+        if !self.unchecked.remove(&vote.slot) && !self.lacks(vote.slot, vote.ballot) {
             return self.promise(vote.ballot);
         }
         self.promised = self.promised.max(vote.ballot);
@@ -152,6 +193,7 @@ impl Ledger {
             cx.note(Note::Trims);
             self.votes = self.votes.split_off(&trimmed.next());
             self.recent.trim(trimmed);
+            self.keep_unchecked(trimmed);
         }
         // An acceptor that casts no votes, as on a full disk, spends no room on this.
         let trails = committed.since(self.recorded_progress.committed) >= PROGRESS_STEP_SLOTS;
@@ -173,9 +215,11 @@ impl Ledger {
         self.votes.last_key_value().is_some_and(|(&last, _)| last > slot)
     }
 
-    fn record_progress(&mut self) {
+    pub fn record_progress(&mut self) {
         self.recorded_progress = self.progress;
-        self.record(Record::Progress(self.progress));
+        let checked = self.unchecked.first().map_or(Slot::MAX, |first| first.previous());
+        let committed = self.progress.committed.min(checked);
+        self.record(Record::Progress(Progress { committed, ..self.progress }));
     }
 
     pub fn record(&mut self, record: Record) {

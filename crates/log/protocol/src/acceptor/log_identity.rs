@@ -44,7 +44,7 @@ impl Acceptor {
     /// admit it, as after a restart.
     pub fn on_log_changed(&mut self, cx: &Context) {
         self.next_plea = cx.now;
-        (self.early, self.offered) = Default::default();
+        (self.early, self.late, self.offered) = Default::default();
         if cx.log.is_some_and(|log| self.helped_to_begin(log)) {
             return self.ledger.hold_log(cx);
         }

@@ -10,6 +10,7 @@ mod catch_up;
 mod enrolment;
 mod fetches;
 mod formatting;
+mod late_proposals;
 mod leader_signs;
 mod ledger;
 mod log_identity;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use self::catch_up::{CatchUp, Goal, Outcome};
 use self::enrolment::Enrolment;
 use self::fetches::{Fetches, Requester, SYNC_DELAY_PER_LOAD};
+use self::late_proposals::LateProposals;
 use self::leader_signs::LeaderSigns;
 use self::ledger::Ledger;
 use self::resuming::Resuming;
@@ -89,6 +91,7 @@ pub(crate) struct Acceptor {
     next_plea: Time,
     /// Payloads and assignments of this log and epoch that wait for each other.
     early: Rendezvous,
+    late: LateProposals,
     announcements: Pace,
 }
 
@@ -109,7 +112,7 @@ impl Acceptor {
             made_whole: None,
             promise_write: None,
             resuming: Resuming::new(&disk, cx),
-            ledger: Ledger::new(disk),
+            ledger: Ledger::new(disk, cx),
             leader_signs: LeaderSigns::default(),
             space: Space::default(),
             next_full_report: Time::default(),
@@ -119,6 +122,7 @@ impl Acceptor {
             inherited: Default::default(),
             next_plea: Time::default(),
             early: Rendezvous::default(),
+            late: LateProposals::default(),
             announcements: Pace::default(),
         };
         match word {
@@ -134,8 +138,12 @@ impl Acceptor {
         match message {
             ToAcceptor::Accept { vote, progress, age } => {
                 self.on_progress(progress, cx);
-                self.on_accept(from, vote, cx.now.before(age), cx);
+                match self.is_late(&vote, progress.committed, cx) {
+                    true => self.hold_late(from, vote, cx.now.before(age), cx),
+                    false => self.on_accept(from, vote, cx.now.before(age), cx),
+                }
             }
+            ToAcceptor::Verified { ballot, ticket } => self.on_verified(ballot, ticket, cx),
             ToAcceptor::Payload { ticket, batches } => {
                 self.on_payload(PayloadId { proxy: from, ticket }, batches, cx);
             }
@@ -182,8 +190,14 @@ impl Acceptor {
                 let listing = self.list(ticket, first, through, cx);
                 cx.send(from, Message::Found(asker, Found::Listing(listing)));
             }
-            ToAcceptor::Fetch { asker, ticket, slots, shard } => {
+            ToAcceptor::Fetch { asker, ticket, mut slots, shard } => {
+                // Only a replica asks for one shard, and it goes by the listings of voters alone.
+                slots.retain(|&slot| shard.is_none() || !self.ledger.is_unchecked(slot));
                 self.on_fetch(Requester { node: from, role: asker, ticket }, slots, shard, cx);
+            }
+            ToAcceptor::FetchChecked { asker, ticket, mut slots } => {
+                slots.retain(|&slot| !self.ledger.is_unchecked(slot));
+                self.on_fetch(Requester { node: from, role: asker, ticket }, slots, None, cx);
             }
         }
     }
@@ -236,6 +250,10 @@ impl Acceptor {
         }
         self.offered = self.offered.max(ballot);
         if self.voter_in() != Some(ballot) || self.ledger.is_congested() {
+            return false;
+        }
+        if self.ledger.contradicts(&vote) {
+            tracing::error!(slot = %vote.slot, %ballot, "refusing a second value in one ballot");
             return false;
         }
         if self.ledger.lacks(vote.slot, ballot) && !self.space.admits(&vote) {
@@ -469,6 +487,8 @@ impl Acceptor {
             self.enrolment = Some(Enrolment { name, ballot: name });
             (self.standing, self.vouch) = (Standing::Voter, None);
             self.ledger.hold_log(cx);
+            // Any that are left lie beyond the end of their epoch.
+            self.ledger.keep_unchecked(Slot::MAX);
             self.voter_name = Some(name);
         } else if was_lost && new_seat.is_some_and(|(_, copier)| Some(copier) == self.heir) {
             self.standing = standing_of_whole_disk(cx);
@@ -492,6 +512,7 @@ impl Acceptor {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.poll_catch_up(cx);
+        self.poll_late_proposals(cx);
         self.update_resume_record(cx);
         // Another ballot would need another sync.
         let asking = self.must_rejoin(cx) && self.catch_up.is_none() && !self.is_syncing_promise();

@@ -37,6 +37,10 @@ impl RecentVotes {
         self.forget_first_while(|_, first| first <= through);
     }
 
+    pub fn get(&self, slot: Slot) -> Option<&Vote> {
+        self.votes.get(&slot)
+    }
+
     /// The votes for the first of `slots`, up to one that is not here.
     pub fn of<'a>(&'a self, slots: &'a [Slot]) -> impl Iterator<Item = &'a Vote> {
         slots.iter().map_while(|slot| self.votes.get(slot))

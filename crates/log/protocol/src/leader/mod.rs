@@ -183,6 +183,15 @@ impl Leader {
                     campaign.on_believed(from, ballot, cx);
                 }
             }
+            ToLeader::Verify { ballot, ticket, committed } => {
+                if self
+                    .term
+                    .as_ref()
+                    .is_some_and(|it| it.ballot() == ballot && it.covers(committed))
+                {
+                    cx.send(from, Message::Acceptor(ToAcceptor::Verified { ballot, ticket }));
+                }
+            }
             ToLeader::RunsOn(machine) => self.on_runs_on(from, machine, cx),
             ToLeader::Present(word) => self.healer.roll.on_answer(from, word),
             ToLeader::Enrolled { ballot } => {

@@ -357,7 +357,8 @@ impl Leader {
     }
 
     fn take_office(&mut self, cx: &mut Context) {
-        let Some(Election::Campaigning(won)) = self.election.take() else { return };
+        let Some(Election::Campaigning(mut won)) = self.election.take() else { return };
+        won.survey.add_needed_disks(&cx.membership.grid);
         // A vote above this ballot means that a rival has already overtaken it.
         if won.survey.highest.values().any(|seen| seen.vote.ballot > self.ballot) {
             return self.step_down(timeouts::hold_off_after_losing(cx), cx);

@@ -148,6 +148,12 @@ impl Term {
         self.committed() >= self.opening
     }
 
+    /// Whether it has committed `slot`, or is still recovering it. That is so of any committed slot,
+    /// unless this leader has been deposed or reverted.
+    pub fn covers(&self, slot: Slot) -> bool {
+        slot <= self.committed().max(self.opening)
+    }
+
     pub fn is_ending(&self) -> bool {
         self.ending.is_some()
     }

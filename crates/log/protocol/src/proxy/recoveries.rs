@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::peers::{DOWN, Pool};
-use crate::wire::message::{Message, ToAcceptor};
+use crate::survey::fetch_whole;
+use crate::wire::message::Message;
 use crate::{Ballot, Context, Mark, NodeId, Role, Slot, Ticket, Time, timeouts};
 
 /// A vote that is being fetched, to be proposed again in `ballot`.
@@ -27,14 +28,14 @@ impl Recovery {
         if !cx.every(&mut self.resend, timeouts::request_resend(cx)) {
             return;
         }
-        let (asker, ticket) = (Role::Proxy, self.ticket);
-        let fetch = ToAcceptor::Fetch { asker, ticket, slots: vec![slot], shard: None };
         // The leader chose a holder that it can hear. Others may have the same vote.
         let is_prompt = acceptors.is_fit(self.holder, cx);
         let membership = cx.membership.clone();
         for to in membership.grid.acceptors().filter(|&it| it == self.holder || !is_prompt) {
             if self.asked.get(&to).is_none_or(|&mark| cx.has_passed(to, mark)) {
-                cx.send(to, Message::Acceptor(fetch.clone()));
+                let fetch =
+                    fetch_whole((Role::Proxy, self.ticket), vec![slot], to == self.holder, cx);
+                cx.send(to, Message::Acceptor(fetch));
                 self.asked.insert(to, cx.mark());
             }
         }

@@ -5,7 +5,7 @@
 //! holder's whole column, and the download goes on with whichever acceptor answers. A late answer is
 //! as good as a prompt one.
 //!
-//! The holder's vote for a slot only ever rises, unless it loses its disk. Another acceptor's may be one
+//! The holder's vote for a slot only ever rises, unless it restarts. Another acceptor's may be one
 //! that was never chosen, so it counts only if it is of the very ballot that was sighted, and thus has
 //! the same value.
 
@@ -15,7 +15,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Sighting;
+use super::{Sighting, fetch_whole};
 use crate::marks::Mark;
 use crate::timeouts::{fetch_retry, stalled_work};
 use crate::wire::message::{Message, ToAcceptor};
@@ -92,6 +92,7 @@ struct Holder {
 }
 
 struct Fetch {
+    holder: NodeId,
     wanted: Wanted,
     /// When each acceptor was first asked.
     asked: BTreeMap<NodeId, Time>,
@@ -165,7 +166,7 @@ impl Download {
     pub fn poll(&mut self, ahead: ReadAhead, cx: &mut Context) {
         let limit = stalled_work(cx) * (1 << self.stalls);
         for (&node, holder) in &mut self.holders {
-            holder.open_fetches(self.asker, ahead, cx);
+            holder.open_fetches(node, self.asker, ahead, cx);
             holder.chase_oldest_fetch(node, self.asker, cx);
         }
         if !self.failed && self.holders.values().any(|holder| holder.silence.waited >= limit) {
@@ -224,7 +225,7 @@ impl Holder {
         self.unasked.is_empty() && self.open.is_empty()
     }
 
-    fn open_fetches(&mut self, asker: Asker, ahead: ReadAhead, cx: &mut Context) {
+    fn open_fetches(&mut self, holder: NodeId, asker: Asker, ahead: ReadAhead, cx: &mut Context) {
         if self.open.is_empty() {
             self.silence = Silence { since: cx.now, ..Silence::default() };
         }
@@ -233,7 +234,8 @@ impl Holder {
         {
             let wanted = std::iter::from_fn(|| self.unasked.pop_first());
             let wanted = wanted.take(ahead.slots_per_fetch).collect();
-            let (ticket, mut fetch) = (cx.ticket(), Fetch { wanted, asked: BTreeMap::new() });
+            let (ticket, mut fetch) =
+                (cx.ticket(), Fetch { holder, wanted, asked: BTreeMap::new() });
             fetch.send(self.source, ticket, asker, cx);
             self.open.insert(ticket, fetch);
         }
@@ -272,7 +274,7 @@ impl Holder {
     }
 
     fn on_answer(&mut self, from: NodeId, ticket: Ticket, votes: &[Vote], cx: &Context) {
-        let Fetch { mut wanted, asked } = self.open.remove(&ticket).expect("it is open");
+        let Fetch { mut wanted, asked, .. } = self.open.remove(&ticket).expect("it is open");
         // An answer is limited in size. The votes that did not fit are asked for again.
         votes.iter().for_each(|vote| _ = wanted.remove(&vote.slot));
         self.unasked.extend(wanted);
@@ -289,7 +291,11 @@ impl Fetch {
     fn send(&mut self, to: NodeId, ticket: Ticket, asker: Asker, cx: &mut Context) {
         self.asked.entry(to).or_insert(cx.now);
         let (slots, Asker { role: asker, shard }) = (self.wanted.keys().copied().collect(), asker);
-        cx.send(to, Message::Acceptor(ToAcceptor::Fetch { asker, ticket, slots, shard }));
+        let fetch = match shard {
+            Some(_) => ToAcceptor::Fetch { asker, ticket, slots, shard },
+            None => fetch_whole((asker, ticket), slots, to == self.holder, cx),
+        };
+        cx.send(to, Message::Acceptor(fetch));
     }
 }
 

@@ -299,6 +299,9 @@ pub enum ToLeader {
     Present(Presence),
     /// From a server, since format 5: the machine that it runs on.
     RunsOn(crate::HostId),
+    /// From a voter that holds a late proposal, since format 5: answer if you lead `ballot`, and know
+    /// that the log is committed this far.
+    Verify { ballot: Ballot, ticket: Ticket, committed: Slot },
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.
@@ -455,6 +458,11 @@ pub enum ToAcceptor {
     Enrol { ballot: Ballot, roster: Roster, committed: Slot, voters: Vec<NodeId> },
     /// From a would-be leader, before any `Prepare`: `ballot` takes the word for your disk.
     Believe { ballot: Ballot, incarnation: Incarnation },
+    /// From the leader, in answer to [`ToLeader::Verify`].
+    Verified { ballot: Ballot, ticket: Ticket },
+    /// Since format 5, asks for whole votes that another acceptor has listed. The answer leaves out
+    /// those that this one has not checked since it started.
+    FetchChecked { asker: Role, ticket: Ticket, slots: Vec<Slot> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

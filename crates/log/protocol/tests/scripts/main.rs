@@ -25,6 +25,7 @@ mod reads;
 mod replaced;
 mod resuming;
 mod retired;
+mod reverting;
 mod routes;
 mod session_limits;
 mod short_path;

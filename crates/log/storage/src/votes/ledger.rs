@@ -64,6 +64,7 @@ impl Ledger {
                 self.promise(vote.ballot);
                 self.vote(vote.slot, place);
             }
+            Record::Retract(slot) => _ = self.votes.remove(slot),
             Record::Progress(progress) => self.advance(*progress),
             Record::Membership(membership) => self.summary.membership = Some(membership.clone()),
             Record::Whole => (self.summary.whole, self.summary.format) = (true, None),

@@ -25,6 +25,7 @@ mod ledger;
 mod mirror;
 mod overlap;
 mod recovery;
+pub mod reverted;
 mod scan;
 mod segment;
 mod space;
@@ -463,6 +464,7 @@ impl<F: Fs> VoteLog<F> {
         // A new segment's head sums up the other records.
         let is_live_vote = |(place, record): &&(Place, Record)| match record {
             Record::Vote(vote) => self.ledger.place_of(vote.slot) == Some(*place),
+            Record::Retract(slot) => self.ledger.place_of(*slot).is_none(),
             _ => false,
         };
         let votes: Vec<_> = unproven.iter().filter(is_live_vote).map(|it| it.1.clone()).collect();

@@ -167,8 +167,10 @@ impl<F: Fs> Replay<F> {
         head.iter().for_each(|head| self.ledger.resume(&head.summary));
         for (place, record) in records {
             self.ledger.enter(&record, place);
-            if let Record::Vote(vote) = &record {
-                self.votes.insert(vote.slot, vote.header());
+            match &record {
+                Record::Vote(vote) => _ = self.votes.insert(vote.slot, vote.header()),
+                Record::Retract(slot) => _ = self.votes.remove(slot),
+                _ => {}
             }
             if place.offset < end {
                 segment.manifest.include(&record, place.offset);

@@ -90,8 +90,8 @@ pub struct Manifest {
     pub salt: Salt,
     /// Where its last commit ends. Nothing beyond that counts.
     pub end: u64,
-    /// Of the offsets of its readable votes. Damage that has been made good is already left out,
-    /// which is how it is told from new damage.
+    /// Of the offsets of its readable votes and retractions. Damage that has been made good is already
+    /// left out, which is how it is told from new damage.
     pub fingerprint: u64,
     pub highest: Slot,
 }
@@ -171,9 +171,9 @@ impl Manifest {
     }
 
     pub fn include(&mut self, record: &Record, offset: u64) {
-        if let Record::Vote(vote) = record {
+        if let Record::Vote(Vote { slot, .. }) | Record::Retract(slot) = record {
             self.fingerprint = self.fingerprint.wrapping_add(xxh3_64(&offset.to_le_bytes()));
-            self.highest = self.highest.max(vote.slot);
+            self.highest = self.highest.max(*slot);
         }
     }
 }

@@ -84,6 +84,7 @@ fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
                 state.promised = state.promised.max(vote.ballot);
                 votes.insert(vote.slot, vote);
             }
+            Record::Retract(slot) => _ = votes.remove(&slot),
             Record::Progress(progress) => state.progress.advance(progress),
             Record::Membership(membership) => state.membership = Some(membership),
             Record::Inherited(run) => state.heir = Some(run),

@@ -35,6 +35,8 @@ const ONLY_COPY_THEN_RESTORED: &[Fault] = &[Resume(0, &[1]), VouchForOnlyCopy(0)
 const RESTORED_BESIDE_A_TWIN: &[Fault] = &[Replace(2), Resume(0, &[2, 3]), Restore(0)];
 const MOVED_ON_A_GRID: &[Fault] = &[Move(0, &[2, 3]), Vouch(4), Restore(0)];
 const REVERTED: &[Fault] = &[Snapshot(0, &[1]), Revert(0)];
+const LEADER_REVERTED: &[Fault] = &[RevertWithLeader(0)];
+const LEADER_REVERTED_THEN_POWER_CUT: &[Fault] = &[RevertWithLeader(0), PowerCut];
 const BOTH_COPIES_VOUCHED: &[Fault] = &[CopyFolder(0), PlainVouch(3), PlainVouch(0)];
 
 fn word(order: &'static [u8]) -> Scenario {
@@ -89,6 +91,9 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ("twin-moved-3x1q2", majority(MOVED).ballots(3).in_turns()),
         ("twin-restored-3x1q2", majority(RESTORED).ballots(3).in_turns()),
         ("twin-reverted-3x1q2", majority(REVERTED)),
+        ("reverted-leader-3x1q2", majority(LEADER_REVERTED).ballots(3)),
+        ("reverted-leader-2x2q2", grid(2, 2, 2, LEADER_REVERTED)),
+        ("reverted-leader-power-cut-3x1q2", majority(LEADER_REVERTED_THEN_POWER_CUT)),
         ("twin-copied-3x1q2", majority(BOTH_COPIES_VOUCHED).ballots(3).in_turns()),
         ("twin-home-3x1q2", majority(VOUCHED_THEN_RESTORED).ballots(3).in_turns()),
     ]
@@ -242,6 +247,11 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (CopiedFolderNeedsColumn, majority(BOTH_COPIES_VOUCHED).ballots(3).in_turns()),
         (EchoEndsRevertedProcess, majority(REVERTED)),
         (RevertClearsRecord, majority(REVERTED)),
+        (RevertEmptiesDisk, majority(LEADER_REVERTED_THEN_POWER_CUT)),
+        (LateProposalNeedsLeader, majority(LEADER_REVERTED)),
+        (VotersComeFirst, grid(2, 2, 2, LEADER_REVERTED)),
+        (RejoinRetracts, grid(2, 2, 2, LEADER_REVERTED)),
+        (RetractionNeedsVoters, majority(&[Restart(0), Restart(1)])),
         (Inheritance, shrink(majority(&[BadDisk(0)]))),
     ]
 }
@@ -251,6 +261,7 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
 pub fn beyond_tolerance() -> Vec<(&'static str, Scenario)> {
     let grid = Scenario::grid;
     let cases = [
+        ("too-many-unnoticed-revert-and-power-cut-3x1q2", majority(LEADER_REVERTED_THEN_POWER_CUT)),
         ("too-many-twins-3x1q2", majority(TWO_OF_A_COLUMN)),
         ("too-many-twin-and-disk-2x1q2", grid(2, 1, 2, &[Replace(0), BadDisk(1)]).ballots(3)),
         ("too-many-twins-3x1q1", grid(3, 1, 1, ONE)),

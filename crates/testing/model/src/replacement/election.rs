@@ -82,6 +82,9 @@ impl Scenario {
         state.raise_promise(id, ballot);
         if state[ballot].stage == Stage::Campaigning {
             state[ballot].listings[id] = before.disk.vote;
+            if before.standing == Standing::Voter && roster[usize::from(before.seat)] != ballot {
+                state[ballot].listed_as_voters.insert(id);
+            }
         }
         let process = &mut state.processes[id];
         if roster[usize::from(process.seat)] == ballot {
@@ -109,8 +112,9 @@ impl Scenario {
 
     /// The leader has the promises and the listings of `heard`.
     pub(super) fn take_office(&self, state: &mut State, ballot: Ballot, heard: Set) -> Option<()> {
+        let highest = self.recovered_vote(state, ballot, heard);
         let term = &mut state[ballot];
-        let highest = heard.members().filter_map(|id| term.listings[id]).max();
+        term.listed_as_voters = Set(0);
         term.value = Some(highest.map_or(ballot, |vote| vote.value));
         (term.stage, term.listings) = (Stage::Leading, [None; MAX_PROCESSES]);
         Some(())
@@ -165,13 +169,20 @@ impl Scenario {
     pub(super) fn copy(&self, state: &mut State, id: usize, source: usize) -> Option<()> {
         let disk = state.processes[source].disk;
         only_if(disk.is_in_later_epoch == state.processes[id].disk.is_in_later_epoch)?;
+        let is_voter = state.processes[source].standing == Standing::Voter;
         state.take_vote(id, disk.vote);
+        let Process { copied_voters: (count, of_voters), disk: own, .. } = &mut state.processes[id];
+        if is_voter {
+            (*count, *of_voters) = (*count + 1, disk.vote.max(*of_voters));
+        }
+        own.vote = self.higher(*of_voters, own.vote);
         state.processes[id].sources.as_mut()?.remove(source);
         Some(())
     }
 
     pub(super) fn finish_copying(&self, state: &mut State, id: usize) -> Option<()> {
         let process = &mut state.processes[id];
+        self.check_own_vote(process);
         (process.standing, process.sources, process.has_bad_disk) = (Standing::Voter, None, false);
         (process.partners, process.column_of_copy) = Default::default();
         if self.faults.iter().any(|it| it.gives_word()) {

@@ -65,6 +65,7 @@ impl Scenario {
                 state.running_snapshot = Some((process, self.word_left_by(process, partners)?));
             }
             Fault::Revert(id) => self.revert(state, id)?,
+            Fault::RevertWithLeader(id) => self.revert_with_leader(state, id, is_unseen)?,
             Fault::Retire(id) => {
                 let old = state.processes[id];
                 let succeeds = |it: &Process| it.standing == Standing::Voter && it.seat == old.seat;

@@ -13,6 +13,7 @@ mod change;
 mod election;
 mod faults;
 mod resuming;
+mod reverting;
 mod state;
 mod system;
 mod voting;
@@ -88,6 +89,9 @@ pub enum Fault {
     Snapshot(usize, &'static [usize]),
     /// Its machine goes back to that snapshot. The first peer that it meets has heard from it since.
     Revert(usize),
+    /// Its machine goes back to the start together with the leader of ballot 0, and it votes for a second
+    /// value in that ballot. It then finds out from a peer, or is rebooted before it can.
+    RevertWithLeader(usize),
     /// It ends for good, once its replacement is a voter.
     Retire(usize),
     /// All restart at once, except perhaps process 0, whose machine may keep its power.
@@ -164,6 +168,16 @@ pub enum Defence {
     EchoEndsRevertedProcess,
     /// It first clears its machine's record.
     RevertClearsRecord,
+    /// It also sets its votes aside, and so has an empty disk.
+    RevertEmptiesDisk,
+    /// A sound voter takes a late proposal only once the leader has answered for it.
+    LateProposalNeedsLeader,
+    /// A voter's vote wins a tie, and a candidate takes no other in a column that has enough voters.
+    VotersComeFirst,
+    /// A process that catches up from enough voters keeps no vote of its own.
+    RejoinRetracts,
+    /// It does keep its vote if it has heard from fewer.
+    RetractionNeedsVoters,
     /// A process copies the chosen votes before it keeps its seat in a grid of another shape.
     Inheritance,
 }

@@ -41,6 +41,7 @@ pub struct State {
     pub snapshot: Option<(Disk, Vouch)>,
     /// The same for a machine whose process was running.
     pub running_snapshot: Option<(Process, Vouch)>,
+    pub has_reverted_leader: bool,
     /// The ballots that have been given up, and of which no message is still on its way.
     pub ended: Set,
     pub broken: Option<Promise>,
@@ -83,6 +84,8 @@ pub struct Process {
     pub enrolled: Option<Ballot>,
     /// Those whose votes it has still to copy, once it is admitted.
     pub sources: Option<Set>,
+    /// How many of those that it has copied from were voters, and the highest vote of these.
+    pub copied_voters: (u8, Option<Vote>),
     /// The partners on its disk, until it is a voter again and so may take others.
     pub partners: Set,
     /// The seats of its column, if its folder is a copy on which no process has yet been a voter.
@@ -118,6 +121,7 @@ pub struct Term {
     pub vouched: Set,
     /// What each had voted for when it promised, until the leader has won.
     pub listings: [Option<Vote>; MAX_PROCESSES],
+    pub listed_as_voters: Set,
     pub value: Option<Ballot>,
     /// Seats, and not processes: a proxy cannot tell those apart.
     pub voted: Set,
@@ -152,6 +156,7 @@ impl Process {
             name: Some(first),
             enrolled: Some(first),
             sources: None,
+            copied_voters: (0, None),
             partners: Set(0),
             column_of_copy: Set(0),
             has_bad_disk: false,
@@ -186,6 +191,7 @@ impl Term {
         promised: Set(0),
         vouched: Set(0),
         listings: [None; MAX_PROCESSES],
+        listed_as_voters: Set(0),
         value: None,
         voted: Set(0),
     };

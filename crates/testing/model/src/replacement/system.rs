@@ -21,6 +21,7 @@ pub enum Action {
     FinishCopying(usize),
     Enrol(Ballot, usize),
     Vote(Ballot, usize),
+    VoteForSecondValue(usize),
     Strike { fault: Fault, is_unseen: bool },
     GiveUp(Ballot),
     Overrule { ballot: Ballot, heard: Set },
@@ -118,6 +119,7 @@ impl Scenario {
             actions.extend(sources.members().map(|from| Action::Copy { to: id, from }));
             actions.extend((sources.len() == 0).then_some(Action::FinishCopying(id)));
         }
+        actions.extend(state.has_reverted_leader.then_some(Action::VoteForSecondValue(id)));
         actions.extend(state.change.map(|_| Action::LearnChange(id)));
     }
 }
@@ -161,6 +163,7 @@ impl Model for Scenario {
             paused: None,
             snapshot: None,
             running_snapshot: None,
+            has_reverted_leader: false,
             ended: Set(0),
             broken: None,
         }]
@@ -199,6 +202,7 @@ impl Model for Scenario {
             Action::FinishCopying(id) => self.finish_copying(state, id),
             Action::Enrol(ballot, id) => self.enrol(state, ballot, id),
             Action::Vote(ballot, id) => self.vote(state, ballot, id),
+            Action::VoteForSecondValue(id) => self.vote_for_second_value(state, id),
             Action::Strike { fault, is_unseen } => self.strike(state, fault, is_unseen),
             Action::Overrule { ballot, heard } => self.overrule(state, ballot, heard),
             Action::GiveUp(ballot) => state.give_up(ballot),
@@ -206,6 +210,12 @@ impl Model for Scenario {
             Action::LearnChange(id) => self.learn_change(state, id),
         }?;
         state.terms.iter_mut().for_each(forget_finished_election);
+        for process in state.processes.iter_mut().filter(|it| it.sources.is_none()) {
+            process.copied_voters = (0, None);
+        }
+        if state.has_reverted_leader {
+            self.judge_voters(state);
+        }
         match self.at_once {
             Some(_) => self.judge_leaders(state),
             None => self.judge_reads(state),

@@ -72,9 +72,20 @@ impl AcceptorAudit {
         let (node, history) = (self.node, found.history.clone());
         let now = Disk { whole, promised, trimmed: progress.trimmed, votes, history };
         let before = &self.synced;
+        // The last run may have been replacing an unchecked vote, or retracting it.
+        let is_replaced = |slot: Slot| {
+            self.unsynced.iter().any(|(_, record)| match record {
+                Record::Retract(it) => *it == slot && !now.votes.contains_key(&slot),
+                Record::Vote(it) => it.slot == slot && now.votes.get(&slot) == Some(&it.ballot),
+                _ => false,
+            })
+        };
         let remembers = now.whole >= before.whole
             && now.promised >= before.promised
-            && before.votes.iter().all(|(&slot, &ballot)| now.covers(slot, ballot));
+            && before
+                .votes
+                .iter()
+                .all(|(&slot, &ballot)| now.covers(slot, ballot) || is_replaced(slot));
         let is_excused = is_old || (is_harmed && !whole);
         require!(Durability, remembers || is_excused, "node {node} has forgotten: {found:?}");
         // A vote that reached the disk helps to choose, though the run that cast it was never told.
@@ -138,6 +149,7 @@ impl AcceptorAudit {
                         log.on_voted(self.node, vote.slot, vote.ballot)?;
                     }
                 }
+                Record::Retract(slot) => _ = disk.votes.remove(&slot),
                 Record::Progress(progress) => disk.trimmed = disk.trimmed.max(progress.trimmed),
                 Record::Whole | Record::Formatted(_) => disk.whole = true,
                 Record::History(history) => disk.history = history,

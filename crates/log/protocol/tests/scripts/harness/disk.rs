@@ -59,6 +59,7 @@ impl Disk {
                 self.rest.promised = self.rest.promised.max(vote.ballot);
                 self.votes.insert(vote.slot, vote);
             }
+            Record::Retract(slot) => _ = self.votes.remove(&slot),
             Record::Progress(progress) => {
                 self.rest.progress.advance(progress);
                 self.votes.retain(|&slot, _| slot > progress.trimmed);

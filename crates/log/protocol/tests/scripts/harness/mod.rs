@@ -297,6 +297,11 @@ impl Cluster {
         self.history.iter().filter(|sent| sent.matches(pattern)).cloned().collect()
     }
 
+    /// Lets a reverted leader propose other values for the slots that it had given out.
+    pub fn forget_proposals(&mut self) {
+        self.proposed.clear();
+    }
+
     pub fn forget_sent(&mut self) {
         self.history.clear();
     }

@@ -1,0 +1,156 @@
+//! A leader whose machine is reverted gives out slots for a second time in one ballot.
+//!
+//! The harness fails a script in which the second value is copied or proposed, or reaches a replica.
+
+use std::time::Duration;
+
+use gridlog_protocol::disk::Record;
+use gridlog_protocol::wire::message::{Message, Progress, ToAcceptor};
+use gridlog_protocol::wire::value::Value;
+use gridlog_protocol::wire::vote::Vote;
+
+use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape};
+
+fn second_value(first: &Vote) -> Vote {
+    Vote { value: Value::no_op(first.value.stamp), ..*first }
+}
+
+/// Has `x` chosen without `r2`. Returns its vote, and the disk of `a1` as it would be after a revert.
+fn poisoned(c: &mut Cluster) -> (Vote, Disk) {
+    c.crash("r2");
+    let mut disk = c.node("a1").disk.clone();
+    let (_, vote) = c.propose("x");
+    c.value_at("r1", vote.slot);
+    disk.write(Record::Vote(second_value(&vote)));
+    (vote, disk)
+}
+
+fn rejoin(c: &mut Cluster, disk: Disk) {
+    c.start_on("a1", disk);
+    c.run_until("a1 votes", |c| c.is_voter("a1"));
+}
+
+#[test]
+fn a_rebooted_acceptor_takes_the_voters_value_in_place_of_its_own() {
+    let mut c = Cluster::new(MAJORITY);
+    let (vote, disk) = poisoned(&mut c);
+    rejoin(&mut c, disk);
+    c.start("r2");
+    assert_eq!(c.value_at("r2", vote.slot), vote.value);
+    assert_eq!(c.node("a1").disk.votes[&vote.slot], vote);
+}
+
+#[test]
+fn a_rebooted_acceptor_retracts_its_vote_for_a_slot_that_another_column_chose() {
+    let mut c = Cluster::new(GRID);
+    c.lose("p > a1,a2 Accept");
+    let (vote, disk) = poisoned(&mut c);
+    c.heal();
+    rejoin(&mut c, disk);
+    c.start("r2");
+    assert_eq!(c.value_at("r2", vote.slot), vote.value);
+    assert!(!c.node("a1").disk.votes.contains_key(&vote.slot));
+}
+
+#[test]
+fn a_vote_stays_unchecked_through_a_second_restart_however_far_the_log_has_come() {
+    let mut c = Cluster::new(MAJORITY);
+    let (vote, disk) = poisoned(&mut c);
+    c.lose("a1 > l");
+    c.start_on("a1", disk);
+    c.run_ms(15_000);
+    c.heal();
+    let disk = c.node("a1").disk.clone();
+    rejoin(&mut c, disk);
+    assert_eq!(c.node("a1").disk.votes[&vote.slot], vote);
+}
+
+#[test]
+fn an_acceptor_that_lost_its_seat_checks_its_votes_when_it_takes_one_again() {
+    let mut c = Cluster::new(Shape { spares: 1, ..MAJORITY });
+    let (vote, disk) = poisoned(&mut c);
+    c.crash("a1");
+    let [a1, a4] = ["a1", "a4"].map(|name| c.id(name));
+    c.reconfigure(|next| next.grid.columns[0][0] = a4).unwrap();
+    c.start_on("a1", disk);
+    c.run_ms(1000);
+    c.reconfigure(|next| next.grid.columns[0][0] = a1).unwrap();
+    assert_eq!(c.node("a1").disk.votes[&vote.slot], vote);
+}
+
+#[test]
+fn a_new_leader_recovers_the_voters_value_though_a_rebooted_acceptor_lists_first() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("p > l Chosen");
+    let (vote, disk) = poisoned(&mut c);
+    c.crash("l1");
+    c.heal();
+    c.start_on("a1", disk);
+    assert_eq!(c.leader(), "l2");
+    assert_eq!(c.node("a2").disk.votes[&vote.slot].value, vote.value);
+}
+
+#[test]
+fn a_rebooted_acceptor_does_not_answer_in_place_of_a_holder_that_is_late() {
+    for asker in ["r2", "a4"] {
+        let mut c = Cluster::new(Shape { rows: 5, write_quorum: 3, ..MAJORITY });
+        let (vote, disk) = poisoned(&mut c);
+        c.run_ms(200);
+        c.lose("a1 > l");
+        c.start_on("a1", disk);
+        c.lose("a2,a3,a4,a5 > * Votes");
+        c.start_on(asker, Disk::default());
+        c.next(&format!("a1 > {asker} Votes"));
+        c.heal();
+        c.start("r2");
+        c.run_until("a4 votes", |c| c.is_voter("a4"));
+        assert_eq!(c.value_at("r2", vote.slot), c.node("a4").disk.votes[&vote.slot].value);
+    }
+}
+
+#[test]
+fn sound_acceptors_take_nothing_from_a_reverted_leader_through_a_restarted_proxy() {
+    for shape in [MAJORITY, GRID] {
+        // Scripts are deterministic, so the second cluster is a snapshot of the first.
+        let [mut c, mut snapshot] = [(); 2].map(|()| Cluster::new(Shape { leaders: 1, ..shape }));
+        (0..10).for_each(|number| c.commit(&number.to_string()));
+        c.crash("l1");
+        c.run_ms(200);
+        std::mem::swap(c.node("l1"), snapshot.node("l1"));
+        c.forget_proposals();
+        c.lose("l1 > a Enrol,Probe");
+        c.start("p1");
+        c.start("p2");
+        c.forget_sent();
+        c.run_ms(3000);
+        assert!(!c.sent("p > a Accept").is_empty());
+        assert!(c.sent("a > p Accepted").is_empty());
+    }
+}
+
+#[test]
+fn a_proposal_that_is_only_slow_is_voted_on_once_the_leader_has_answered_for_it() {
+    let mut c = Cluster::new(MAJORITY);
+    c.hold("p > a1 Accept");
+    let (_, vote) = c.propose("x");
+    c.heal();
+    c.run_ms(500);
+    c.hold("l1 > a1 Verified");
+    c.release("p > a1 Accept");
+    assert!(!c.node("a1").disk.votes.contains_key(&vote.slot));
+    c.release("l1 > a1 Verified");
+    assert_eq!(c.node("a1").disk.votes[&vote.slot], vote);
+}
+
+#[test]
+fn an_acceptor_does_not_acknowledge_a_second_value_in_one_ballot() {
+    let mut c = Cluster::new(MAJORITY);
+    let (proxy, first) = c.propose("x");
+    let progress = Progress { committed: first.slot.previous(), ..Progress::default() };
+    for (vote, answers) in [(second_value(&first), 0), (first, 1)] {
+        c.forget_sent();
+        let accept = ToAcceptor::Accept { vote, progress, age: Duration::ZERO };
+        c.inject(&proxy, "a1", Message::Acceptor(accept));
+        assert_eq!(c.sent("a1 > p Accepted").len(), answers);
+    }
+}
