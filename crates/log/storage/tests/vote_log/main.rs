@@ -65,6 +65,7 @@ fn membership(since: u64) -> Record {
         settings: Default::default(),
         former_names: Default::default(),
         aliases: Default::default(),
+        flags: Default::default(),
         moved: Default::default(),
         copies: None,
         healing: Default::default(),
@@ -84,6 +85,7 @@ fn model(records: &[Record]) -> (Recovered, Vec<Vote>) {
                 state.promised = state.promised.max(vote.ballot);
                 votes.insert(vote.slot, vote);
             }
+            Record::Retract(slot) => _ = votes.remove(&slot),
             Record::Progress(progress) => state.progress.advance(progress),
             Record::Membership(membership) => state.membership = Some(membership),
             Record::Inherited(run) => state.heir = Some(run),
