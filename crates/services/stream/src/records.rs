@@ -273,7 +273,11 @@ impl Records {
     /// Both are the end if no mark is past it.
     fn search(&self, from: Mark, is_past: impl Fn(Mark) -> bool) -> [Mark; 2] {
         if let Some(chunk) = self.chunks_from(from.position).find(|chunk| is_past(chunk.end)) {
-            let start = chunk.checked().starts().take_while(|&it| !is_past(it)).last();
+            let start = chunk
+                .checked()
+                .starts()
+                .take_while(|&it| it.position <= from.position || !is_past(it))
+                .last();
             let start = start.unwrap_or(chunk.start);
             let mut mark = if from.position > start.position { from } else { start };
             while let Some(next) = chunk.next(mark) {

@@ -77,7 +77,10 @@ impl Shard {
 #[test]
 fn growth_stops_at_the_limit_and_resumes_only_well_below_it() {
     let mut shard = with_limits(&[LIMIT]);
-    assert!(shard.put("large", LIMIT * 91 / 100));
+    assert!(shard.put("large", 0));
+    shard.settle();
+    let partition_bytes = shard.replica(0).state_bytes as usize;
+    assert!(shard.put("large", LIMIT * 91 / 100 - partition_bytes));
     assert!(shard.is_quiet());
     assert!(shard.put("small", LIMIT * 10 / 100));
     shard.settle();
