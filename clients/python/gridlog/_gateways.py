@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import grpc
+import grpc.experimental
 from google.protobuf.message_factory import GetMessageClass
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 
@@ -37,6 +38,9 @@ SHUFFLING = '{"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": true
 MAX_ANSWER_BYTES = 64 << 20
 # A gateway allows 1,024 streams on a connection.
 WATCHES_ON_A_CHANNEL = 512
+# Without this, each thread that waits for a stream runs Python ten times a second, and a thread of the
+# channel's own stays inside gRPC for as long as any stream is open.
+READ_BY_CALLER = (grpc.experimental.ChannelOptions.SingleThreadedUnaryStream, 1)
 # How gRPC begins the message of a call for which it found no connection. If the wording changes,
 # such a write is reported as in doubt, which is safe.
 NO_CONNECTION = "failed to connect to all addresses"
@@ -169,7 +173,7 @@ class Gateway:
     def _watch_link(self, beside: Link) -> Link:
         held = self._watching.get(this_process())
         if not held or held.beside is not beside or next(held.opened) >= WATCHES_ON_A_CHANNEL:
-            held = WatchLink(self._open(beside.roots), beside, itertools.count(1))
+            held = WatchLink(self._open(beside.roots, READ_BY_CALLER), beside, itertools.count(1))
             self._watching[this_process()] = held
         return held.link
 
@@ -178,8 +182,9 @@ class Gateway:
         if (held := self._watching.get(this_process())) and held.link is link:
             self._watching.pop(this_process(), None)
 
-    def _open(self, roots: Roots | None) -> Link:
+    def _open(self, roots: Roots | None, *more: tuple[str, int]) -> Link:
         options = [
+            *more,
             ("grpc.use_local_subchannel_pool", 1),
             ("grpc.max_receive_message_length", MAX_ANSWER_BYTES),
         ]

@@ -15,11 +15,9 @@ from . import errors
 from ._failover import Gateways
 from ._gateways import LONGEST_PAUSE, PASSING, SHORTEST_PAUSE, Gateway
 from ._process import this_process
+from ._readers import READERS, Forked
 from ._requests import build
 from .v1 import namespace_pb2 as pb
-
-# A gateway speaks at least every two seconds, so one that is silent for this long is frozen.
-LONGEST_SILENCE = 5.0
 
 
 class Watch:
@@ -44,7 +42,8 @@ class Watch:
             request = build(pb.WatchRequest, path=self._path, after=self.position)
             # This finds a gateway that works. It asks only a part of the cluster, so a stream can
             # fail where this succeeds.
-            self._open(request)
+            if failing_since or not self._gateways.current().checked_link():
+                self._open(request)
             gateway = self._gateways.current()
             try:
                 with contextlib.closing(_responses(gateway, request)) as responses:
@@ -52,6 +51,8 @@ class Watch:
                         if index > 0 and not response.waiting:
                             failing_since, pause = None, SHORTEST_PAUSE
                         yield response
+            except Forked:
+                continue
             except PASSING as error:
                 self._gateways.leave(gateway)
                 failing_since = failing_since or time.monotonic()
@@ -103,16 +104,25 @@ class Changes:
 
     def __next__(self) -> pb.Change:
         while (change := next(self._ready, None)) is None:
-            self._ready = self._receive()
+            self._ready = self._watch._take(self._next_response())
         return change
 
     def close(self) -> None:
         """Ends its stream, as dropping it does."""
         self._responses.close()
 
-    def _receive(self) -> Iterator[pb.Change]:
+    def _next_response(self) -> pb.WatchResponse:
         while (response := next(self._responses, None)) is None:
             self._responses = self._watch._all_responses()
+        return response
+
+    def _receive_changes(self, unwanted: threading.Event) -> Iterator[pb.Change]:
+        """Passes over the responses that only move the position, so that they need not wake a loop."""
+        while not (response := self._next_response()).changes and not unwanted.is_set():
+            # The interpreter waits for this thread before it exits.
+            if not threading.main_thread().is_alive():
+                break
+            self._watch.position = max(self._watch.position, response.position)
         return self._watch._take(response)
 
 
@@ -124,17 +134,21 @@ class AsyncChanges:
         self._blocking, self._thread = blocking, ThreadPoolExecutor(1)
         self._ready: Iterator[pb.Change] = iter(())
         self._receiving: Future[Iterator[pb.Change]] | None = None
+        self._unwanted = threading.Event()
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> pb.Change:
         while (change := next(self._ready, None)) is None:
-            receiving = self._receiving or self._thread.submit(self._blocking._receive)
+            self._unwanted.clear()
+            receive = self._blocking._receive_changes
+            receiving = self._receiving or self._thread.submit(receive, self._unwanted)
             self._receiving = None
             try:
                 self._ready = await asyncio.wrap_future(receiving)
             except asyncio.CancelledError:
+                self._unwanted.set()
                 self._receiving = None if receiving.cancel() else receiving
                 raise
         return change
@@ -152,22 +166,10 @@ def _responses(gateway: Gateway, request: pb.WatchRequest) -> Iterator[pb.WatchR
         stream, link = gateway.send("Watch", request, None)
     except ValueError as error:
         raise errors.Unavailable(f"{gateway.address}: {error}") from error
-    process, ended, waiting_since = this_process(), threading.Event(), None
-
-    def cancel_if_silent():
-        while not ended.wait(LONGEST_SILENCE / 5) and stream.is_active():
-            since = waiting_since
-            is_silent = since is not None and time.monotonic() - since > LONGEST_SILENCE
-            # Closing a gateway does not reach a stream on a channel that has been replaced.
-            if is_silent or gateway.is_closed:
-                stream.cancel()
-
-    threading.Thread(target=cancel_if_silent, name=f"watch of {request.path}", daemon=True).start()
+    process = this_process()
     try:
         while process == this_process():
-            waiting_since = time.monotonic()
-            response = next(stream, None)
-            waiting_since = None
+            response = READERS.read(stream, gateway)
             if gateway.may_be_revoked(link):
                 return
             if response is None:
@@ -180,5 +182,7 @@ def _responses(gateway: Gateway, request: pb.WatchRequest) -> Iterator[pb.WatchR
         raise gateway.verdict(error) from error
     finally:
         if process == this_process():
-            ended.set()
             stream.cancel()
+            # gRPC keeps a stream's memory until its end has been read.
+            with contextlib.suppress(grpc.RpcError):
+                list(stream)

@@ -1,0 +1,89 @@
+"""The threads that wait for a watch's next response. They are the only ones that a watch has in gRPC."""
+
+import os
+import threading
+import time
+from typing import Any, NamedTuple
+
+import grpc
+
+from ._gateways import Gateway
+
+# A gateway speaks at least every two seconds, so one that is silent for this long is frozen.
+LONGEST_SILENCE = 5.0
+
+
+class Forked(Exception):
+    """The stream was ended for a fork. Its gateway is not at fault."""
+
+
+class Read(NamedTuple):
+    gateway: Gateway
+    since: float
+    thread: int
+
+
+class Readers:
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self._changed = threading.Condition()
+        self._reads: dict[Any, Read] = {}
+        self._forks, self._has_timer = 0, False
+
+    def read(self, stream: Any, gateway: Gateway) -> Any:
+        """The stream's next response, or None at its end."""
+        try:
+            with self._changed:
+                self._changed.wait_for(lambda: not self._forks)
+                self._reads[stream] = Read(gateway, time.monotonic(), threading.get_ident())
+                if not self._has_timer:
+                    name = "gridlog's watches"
+                    threading.Thread(target=self._cancel_silent, name=name, daemon=True).start()
+                    self._has_timer = True
+            return next(stream, None)
+        except grpc.RpcError as error:
+            if self._forks:
+                raise Forked from error
+            raise
+        finally:
+            with self._changed:
+                self._reads.pop(stream, None)
+                if not self._reads:
+                    self._changed.notify_all()
+
+    def _cancel_silent(self) -> None:
+        while True:
+            time.sleep(LONGEST_SILENCE / 5)
+            with self._changed:
+                for stream, read in self._reads.items():
+                    # Closing a gateway does not reach a stream on a channel that has been replaced.
+                    if time.monotonic() - read.since > LONGEST_SILENCE or read.gateway.is_closed:
+                        stream.cancel()
+                if not self._reads:
+                    self._has_timer = False
+                    return
+
+    def leave_grpc(self) -> None:
+        """A child would inherit a poller that lists these threads, and abort when it woke one."""
+        with self._changed:
+            self._forks += 1
+            for stream in self._reads:
+                stream.cancel()
+            # A signal's handler may fork on a thread that is reading.
+            me = threading.get_ident()
+            while any(read.thread != me for read in self._reads.values()):
+                self._changed.wait(LONGEST_SILENCE / 50)
+
+    def go_on(self) -> None:
+        with self._changed:
+            self._forks -= 1
+            self._changed.notify_all()
+
+
+READERS = Readers()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(
+        before=READERS.leave_grpc, after_in_parent=READERS.go_on, after_in_child=READERS.reset
+    )

@@ -1,0 +1,16 @@
+# python-watches-stall-their-client
+
+**Who found it.** An independent test under stress.
+
+**How it showed.** Beside 1,500 idle watches a `stat` took seconds, and then the client collapsed.
+
+**Cause.** Each watch had two threads. gRPC's own wait woke one of them in Python ten times a second, and each heartbeat of an `AsyncWatch` also woke the loop.
+
+**Fix.** Watches use gRPC's single-threaded streams, which wait in C. One thread times all silences. An `AsyncWatch` passes over heartbeats on its own thread, and a stream begins without a second call if its gateway is known to answer.
+With only the first two, the slowest `stat` beside 3,000 watches took 0.5 to 0.9 s. With all four it took 0.1 s.
+
+**Options.** `grpc.aio` would need no threads. But its poller never leaves gRPC, so [a fork](child-of-a-watcher-aborts.md) could not be made safe.
+
+**Cost.** A bare gRPC stream took 0.2 ms of CPU for each heartbeat on a busy machine, and a gateway sends one a second. So one process cannot follow much more than 5,000 watches.
+
+**Test.** The case of this name.
