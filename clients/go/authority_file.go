@@ -2,6 +2,7 @@ package gridlog
 
 import (
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"os"
 	"slices"
@@ -29,11 +30,25 @@ func readAuthorityFile(path string) (authorityFile, error) {
 func (f authorityFile) roots() (*x509.CertPool, error) {
 	const begin = "\n-----BEGIN CERTIFICATE-----"
 	pool, blocks := x509.NewCertPool(), strings.Split("\n"+string(f), begin)[1:]
-	isDamaged := func(block string) bool { return !pool.AppendCertsFromPEM([]byte(begin + block)) }
+	isDamaged := func(block string) bool { return !addRoot(pool, begin+block) }
 	if len(blocks) == 0 || slices.ContainsFunc(blocks, isDamaged) {
 		return nil, errors.New("it holds no certificate, or a damaged one")
 	}
 	return pool, nil
+}
+
+// addRoot passes over the extensions that it does not know, as nodes and the other clients do in an authority that they trust.
+func addRoot(pool *x509.CertPool, text string) bool {
+	block, _ := pem.Decode([]byte(text))
+	if block == nil {
+		return false
+	}
+	root, err := x509.ParseCertificate(block.Bytes)
+	if err == nil {
+		root.UnhandledCriticalExtensions = nil
+		pool.AddCert(root)
+	}
+	return err == nil
 }
 
 // revoked allows a typed line capitals, quotes, a comment or several names. Each name counts as well

@@ -1,6 +1,7 @@
 package gridlog
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -139,16 +141,18 @@ func (r reverifying) Clone() credentials.TransportCredentials {
 }
 
 func (r reverifying) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	config := r.config.Clone()
-	config.RootCAs = renewed(config.RootCAs)
+	var chains [][]*x509.Certificate
+	config := verifyingItself(r.config, authority, &chains)
 	conn, info, err := credentials.NewTLS(config).ClientHandshake(ctx, authority, raw)
 	if err != nil {
 		return conn, info, err
 	}
+	state := info.(credentials.TLSInfo).State
+	state.VerifiedChains = chains
 	open, end := context.WithCancel(context.Background())
 	go func() {
 		for sleep(open, verifyingPeriod) {
-			if r.verifyAgain(info.(credentials.TLSInfo).State) != nil {
+			if r.verifyAgain(state) != nil {
 				// Closing conn would first wait to say goodbye to a peer that need not listen.
 				raw.Close()
 				return
@@ -158,13 +162,54 @@ func (r reverifying) ClientHandshake(ctx context.Context, authority string, raw 
 	return endingConn{conn, end}, info, nil
 }
 
+// verifyingItself makes the checks of crypto/tls, and calls the same callbacks, but with [verifyChain].
+// It stores the result in chains.
+func verifyingItself(config *tls.Config, authority string, chains *[][]*x509.Certificate) *tls.Config {
+	if config.InsecureSkipVerify {
+		return config
+	}
+	host, _, _ := net.SplitHostPort(authority)
+	own := config.Clone()
+	own.InsecureSkipVerify, own.VerifyPeerCertificate = true, nil
+	own.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		options := x509.VerifyOptions{Roots: renewed(config.RootCAs), DNSName: cmp.Or(config.ServerName, host, authority)}
+		if config.Time != nil {
+			options.CurrentTime = config.Time()
+		}
+		if state.VerifiedChains, err = verifyChain(state.PeerCertificates, options); err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+		}
+		if config.VerifyPeerCertificate != nil {
+			var raw [][]byte
+			for _, it := range state.PeerCertificates {
+				raw = append(raw, it.Raw)
+			}
+			err = config.VerifyPeerCertificate(raw, state.VerifiedChains)
+		}
+		if err == nil && config.VerifyConnection != nil {
+			err = config.VerifyConnection(state)
+		}
+		*chains = state.VerifiedChains
+		return err
+	}
+	return own
+}
+
+// verifyChain leaves out the URIs that name a holder. They have no host, so crypto/x509 would refuse
+// them under an authority with any name constraint, even one on other kinds of name.
+func verifyChain(chain []*x509.Certificate, options x509.VerifyOptions) ([][]*x509.Certificate, error) {
+	leaf := *chain[0]
+	leaf.URIs = slices.DeleteFunc(slices.Clone(leaf.URIs), func(it *url.URL) bool { return it.Scheme == "gridlog" })
+	options.Intermediates = x509.NewCertPool()
+	for _, it := range chain[1:] {
+		options.Intermediates.AddCert(it)
+	}
+	return leaf.Verify(options)
+}
+
 func (r reverifying) verifyAgain(state tls.ConnectionState) error {
 	if roots := renewed(r.config.RootCAs); !r.config.InsecureSkipVerify && roots != r.config.RootCAs {
-		options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
-		for _, it := range state.PeerCertificates[1:] {
-			options.Intermediates.AddCert(it)
-		}
-		if _, err := state.PeerCertificates[0].Verify(options); err != nil {
+		if _, err := verifyChain(state.PeerCertificates, x509.VerifyOptions{Roots: roots}); err != nil {
 			return err
 		}
 	}
