@@ -31,6 +31,10 @@ use crate::{anchors, cluster_id, memory, pb, shared, streams};
 
 const STRANGERS: usize = 512;
 const CONNECTIONS: usize = 1 << 15;
+/// h2 closes a connection once its unread frames, at 256 bytes each, take half of the connection's window.
+/// So a stream's own window must hold its sender back long before that, even if each frame is one small call.
+const STREAM_WINDOW_BYTES: u32 = (64 << 10) - 1;
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 const REQUEST_BYTES: usize = 1 << 20;
 /// A caller that has vanished gives up its connection after twice this.
 const KEEPALIVE: Duration = Duration::from_secs(20);
@@ -152,6 +156,8 @@ impl Gateway {
 
         let serving = Server::builder()
             .max_concurrent_streams(CALLS_ON_A_CONNECTION)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_keepalive_interval(Some(KEEPALIVE))
             .http2_keepalive_timeout(Some(KEEPALIVE))
             .add_routes(routes)
