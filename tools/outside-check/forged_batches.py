@@ -89,6 +89,7 @@ class BatchThief(Thief):
                 members = callee.membership()
                 link = wire().Line(node["address"], self.certs, self.name, self.id, callee)
                 lines.enter_context(link.socket)
+                link.send(wire().introduction(members, self.certs, "admin", self.name))
                 while not self.done.wait(0.005):
                     link.send(members.log + wire().var(members.epoch, PROXY, SUBMIT, random.getrandbits(60)) + self.batch(members.epoch))
                     self.sent += 1

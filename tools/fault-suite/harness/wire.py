@@ -6,6 +6,7 @@ import select
 import socket
 import ssl
 import struct
+import subprocess
 import time
 
 HANDSHAKE = open("crates/log/transport/src/handshake.rs").read()
@@ -15,6 +16,9 @@ FORMATS = bytes([4, 5])
 # A request with the tag 2, and its refusal.
 OPEN_SESSION, UNAVAILABLE = b"\2\2", b"\1\2\1"
 TCP_ESTABLISHED = 1
+MESSAGES = open("crates/log/protocol/src/wire/message.rs").read().split("pub enum Message {")[1]
+INTRODUCTION = re.findall(r"(?m)^    (\w+)", MESSAGES).index("Introduction")
+ECDSA_P256 = 0x0403
 
 
 def xxh3(data, seed=0):
@@ -51,6 +55,19 @@ def handshake(body):
 
 def partition_of(volume):
     return 1 + xxh3(volume.encode()) % 65535
+
+
+def principal(kind, name):
+    return xxh3(f"gridlog:{kind}:{name}".encode())
+
+
+def introduction(members, certs, client, sidecar, signer=None):
+    """The message by which a sidecar shows that a client has called it. The `signer` should be that client."""
+    pem = re.search(r"(?s)-+BEGIN CERTIFICATE.*?END CERTIFICATE-+", open(f"{certs}/{client}.pem").read())[0]
+    signing = ["openssl", "dgst", "-sha256", "-sign", f"{certs}/{signer or client}.pem"]
+    signature = subprocess.check_output(signing, input=f"gridlog, client of the sidecar\0{sidecar}".encode())
+    proof = blob(ssl.PEM_cert_to_DER_cert(pem)) + var(0, 0, ECDSA_P256) + blob(signature)
+    return members.log + var(members.epoch, INTRODUCTION) + blob(proof)
 
 
 class Reader:

@@ -186,10 +186,12 @@ impl<R: Routes> ClusterWith<R> {
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
         // Files that cannot be used leave the old certificate in place, which may yet be good.
         _ = tls.reload();
-        let connector = TlsConnector::from(tls.client_config());
-        let stream = connector.connect(Tls::server_name(), stream).await?;
+        let known = self.directory.undoubted_membership();
+        let config = known.map_or_else(|| tls.client_config(), |it| tls.client_config_under(it));
+        let stream = TlsConnector::from(config).connect(Tls::server_name(), stream).await?;
         let nameless = || io::Error::other("the node's certificate does not name its holder");
         let node = Peer::of(stream.get_ref().1).ok_or_else(nameless)?;
+        self.directory.note_callee(address, &node.holder().name);
         Ok(Box::new(Revocable::new(stream, node, tls)))
     }
 
@@ -205,7 +207,9 @@ impl<R: Routes> ClusterWith<R> {
     /// list is also read meanwhile.
     fn follow_revocations(&self) -> io::Result<()> {
         let Some(tls) = &self.tls else { return Ok(()) };
-        self.directory.note_revoked(tls.revoked().count());
+        if self.directory.note_revoked(tls.revoked().count()) {
+            self.directory.forget_callees(|name| tls.revoked().contains(name));
+        }
         tls.follow_revocations()
     }
 }

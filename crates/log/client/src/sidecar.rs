@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 
 use gridlog_protocol::Member;
 use gridlog_transport::local::{self, ListenerProcess, Verdict};
-use gridlog_transport::tls::{Holder, Kind, Peer, Tls};
+use gridlog_transport::tls::{Holder, Kind, Peer, SIGNS_NAME, Tls, sign_name};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::unix::pipe::{Receiver, Sender};
@@ -26,7 +26,8 @@ pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn 
     let Some(tls) = tls else { return Ok(Box::new(stream)) };
     // Files that cannot be used leave the old certificate in place, which may yet be good.
     _ = tls.reload();
-    let connector = TlsConnector::from(tls.client_config());
+    let config = tls.local_client_config();
+    let connector = TlsConnector::from(config.clone());
     let mut stream = connector.connect(Tls::server_name(), stream).await?;
 
     // Any node's key completes the handshake, and a relay could lead to any node.
@@ -34,7 +35,10 @@ pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn 
     let Some(peer) = Peer::of(stream.get_ref().1).filter(|it| *it.holder() == expected) else {
         return Err(io::Error::other("another node answers on the sidecar's socket"));
     };
-    stream.write_all(&listener.to_bytes()).await?;
+    let is_signed = stream.get_ref().1.alpn_protocol() == Some(SIGNS_NAME);
+    let sign =
+        || sign_name(&sidecar.name, &config).ok_or_else(|| io::Error::other("the key cannot sign"));
+    stream.write_all(&local::opening(listener, is_signed.then(sign).transpose()?)).await?;
     stream.flush().await?;
     let drops_tls = stream.read_u8().await? == Verdict::DropTls as u8;
     Ok(match drops_tls {

@@ -9,16 +9,20 @@ use gridlog_protocol::wire::trust::Trust;
 use gridlog_protocol::{ConnId, Cost, NodeId, Note, Served, Stage};
 use gridlog_replica::Host;
 use gridlog_transport::Handler;
-use gridlog_transport::tls::Holder;
+use gridlog_transport::tls::{Holder, Introduction, Tls};
 
 use crate::gauges::Gauges;
 use crate::heartbeats::Heartbeats;
+use crate::introductions::{OwnClients, SidecarsClients};
 use crate::pulses::Pulses;
 
 pub struct Edge {
     pub host: Host,
     pub gauges: Gauges,
     pub heartbeats: Heartbeats,
+    pub tls: Option<Tls>,
+    pub own_clients: OwnClients,
+    pub sidecars_clients: SidecarsClients,
     pub pulses: Pulses,
 }
 
@@ -38,16 +42,34 @@ impl Handler for Edge {
         }
         self.pulses.on_message(from, &envelope, &self.host.cx);
         self.heartbeats.on_received(from, self.host.cx.now);
-        self.host.on_message(from, envelope);
+        match (&envelope.message, &self.tls) {
+            (Message::Introduction(bytes), Some(tls)) => {
+                let cx = &mut self.host.cx;
+                let outcome = self.sidecars_clients.on_introduction(from, bytes, tls, cx);
+                outcome.unwrap_or_else(|| cx.note(Note::MessagesDenied));
+            }
+            (Message::AskIntroductions, _) => self.own_clients.start_over(from),
+            _ => self.host.on_message(from, envelope),
+        }
     }
 
     fn on_link_down(&mut self, peer: NodeId) {
+        self.own_clients.start_over(peer);
         self.host.on_link_down(peer);
     }
 
-    fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>) {
+    fn on_client_open(
+        &mut self,
+        conn: ConnId,
+        holder: Option<Holder>,
+        proof: Option<Introduction>,
+    ) {
         self.host.cx.process.clients += 1;
         let credentials = holder.map_or(Credentials::UNAUTHENTICATED, Holder::into_credentials);
+        let cx = &mut self.host.cx;
+        if let Some((proof, introduced)) = proof.zip(cx.introduced.as_mut()) {
+            self.own_clients.on_open(conn, &proof, &credentials, introduced, cx.me);
+        }
         self.host.on_client_open(conn, credentials);
     }
 
@@ -68,6 +90,7 @@ impl Handler for Edge {
 
     fn on_client_close(&mut self, conn: ConnId) {
         self.host.cx.process.clients -= 1;
+        self.own_clients.on_close(conn);
         self.host.on_client_close(conn);
     }
 }

@@ -59,7 +59,6 @@ pub struct EventLoop {
     pub recent_requests: RecentRequests,
     pub auditor: crate::auditor::Auditor,
     pub endpoint: Endpoint,
-    pub tls: Option<Tls>,
     pub inbox: Receiver<News>,
     pub votes: Option<VoteWriter>,
     pub resume: Option<ResumeFile>,
@@ -84,6 +83,7 @@ impl EventLoop {
             self.pass_on_revocations(&mut revoked_count);
             self.endpoint.receive(&mut self.edge);
             self.act_on_pulses()?;
+            self.check_introductions();
             let next = self.edge.host.poll(|| Time::default() + self.started.elapsed());
             self.carry_out_effects(now)?;
             self.endpoint.flush();
@@ -124,12 +124,17 @@ impl EventLoop {
         cx.process.silent_peers = heartbeats.silent_peers();
         cx.process.recent_requests = self.recent_requests.tick(cx.counts());
         cx.process.certificate_expiry_s =
-            self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs());
-        cx.process.authority_expiry_s =
-            self.tls.as_ref().and_then(|tls| Some(since_1970(tls.authority_expiry()?).as_secs()));
+            self.edge.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs());
+        cx.process.authority_expiry_s = self
+            .edge
+            .tls
+            .as_ref()
+            .and_then(|tls| Some(since_1970(tls.authority_expiry()?).as_secs()));
         cx.requests.sweep(cx.now);
+        self.edge.own_clients.tick(cx);
+        self.edge.sidecars_clients.tick();
         cx.process.revoked =
-            self.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
+            self.edge.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
     }
 
     /// Ends a process that has gone back in time, before anything of this round is sent or stored.
@@ -146,9 +151,16 @@ impl EventLoop {
         Ok(())
     }
 
+    #[inline]
+    fn check_introductions(&mut self) {
+        if let Edge { tls: Some(tls), sidecars_clients, host, .. } = &mut self.edge {
+            sidecars_clients.poll(tls, &mut host.cx);
+        }
+    }
+
     /// `told` is how many revoked names the host knows of.
     fn pass_on_revocations(&mut self, told: &mut usize) {
-        let Some(revoked) = self.tls.as_ref().map(Tls::revoked) else { return };
+        let Some(revoked) = self.edge.tls.as_ref().map(Tls::revoked) else { return };
         let count = revoked.count();
         if std::mem::replace(told, count) != count {
             self.edge.host.on_revoked(revoked.tenants());
@@ -204,6 +216,9 @@ impl EventLoop {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send(to, envelope) => {
+                    for first in self.edge.own_clients.ahead_of(&envelope, to, &self.edge.host.cx) {
+                        self.endpoint.send(to, &first);
+                    }
                     self.edge.heartbeats.on_sent(to);
                     self.endpoint.send(to, &envelope);
                     let Edge { pulses, host, .. } = &mut self.edge;
@@ -225,7 +240,7 @@ impl EventLoop {
         self.votes.iter_mut().for_each(VoteWriter::flush);
         self.save_new_places();
         self.save_location();
-        self.auditor.save(&mut self.edge.host.cx, self.tls.as_ref(), &self.cache);
+        self.auditor.save(&mut self.edge.host.cx, self.edge.tls.as_ref(), &self.cache);
         Ok(())
     }
 
@@ -292,10 +307,10 @@ impl EventLoop {
     }
 
     fn snapshot(&mut self) -> Snapshot {
-        let Edge { host, gauges, .. } = &mut self.edge;
+        let Edge { host, gauges, tls, .. } = &mut self.edge;
         gauges.read(&mut host.cx.process);
         let mut status = host.status();
-        if self.tls.is_some() {
+        if tls.is_some() {
             // Anybody may read this over HTTP.
             status.planner.iter_mut().for_each(|planner| planner.hide_paths());
         }
@@ -307,7 +322,7 @@ impl EventLoop {
             status,
             traffic: self.endpoint.traffic(),
             requests: host.cx.requests.clone(),
-            tls: self.tls.clone(),
+            tls: tls.clone(),
             state_limit_bytes: Some(host.cx.settings.state_limit_bytes).filter(|&it| it < u64::MAX),
         }
     }

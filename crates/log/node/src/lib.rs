@@ -21,6 +21,7 @@ mod gauges;
 mod heartbeats;
 mod host_id;
 mod inbox;
+mod introductions;
 mod joining;
 mod listening;
 mod monitor;

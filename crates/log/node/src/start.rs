@@ -135,6 +135,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let executor = executor::<S>(config, tuning, &membership, me, &dir, post.clone());
     let mut cx = Context::new(me, membership.clone(), settings, rand::random());
     cx.readdressing = readdressing;
+    cx.introduced = tls.as_ref().map(|_| Default::default());
     let mut host = Host::new(cx, recovered);
     host.saved_places = places.clone();
     host.host_id = crate::host_id::find(endpoint.local_address()?);
@@ -150,6 +151,9 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         started,
         edge: Edge {
             host: host.with_gate(options.gate).with_later_gate(options.later_gate),
+            tls,
+            own_clients: Default::default(),
+            sidecars_clients: Default::default(),
             gauges: Gauges::new(started),
             heartbeats: Default::default(),
             pulses: Default::default(),
@@ -158,7 +162,6 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
         recent_requests: Default::default(),
         auditor,
         endpoint,
-        tls,
         inbox,
         votes,
         resume,

@@ -70,6 +70,12 @@ impl Rights {
         matches!(self, Rights::Admin | Rights::Planner | Rights::Member)
     }
 
+    /// Whether it may have sessions.
+    #[inline]
+    pub(crate) fn include_sessions(&self) -> bool {
+        !matches!(self, Rights::Node(_) | Rights::Member)
+    }
+
     /// Whether the request may go on to the node's roles.
     #[inline]
     pub(crate) fn permit(&self, request: &Request<'_>, gate: Gate) -> bool {
@@ -94,13 +100,13 @@ impl Rights {
             | Request::OpenProvisionalSession { .. }
             | Request::Renew { .. }
             | Request::ConfirmSession { .. }
-            | Request::CloseSession { .. } => !matches!(self, Rights::Node(_) | Rights::Member),
+            | Request::CloseSession { .. } => self.include_sessions(),
             Request::Hello { .. } | Request::Attach { .. } | Request::Membership { .. } => true,
         }
     }
 
     #[inline]
-    fn cover(&self, route: &Route, bytes: &[u8], gate: Gate) -> bool {
+    pub(crate) fn cover(&self, route: &Route, bytes: &[u8], gate: Gate) -> bool {
         match self {
             // A gateway puts its callers' requests through the gate itself.
             Rights::Admin | Rights::Gateway => true,

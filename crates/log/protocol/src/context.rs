@@ -9,6 +9,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use strum::{EnumCount, VariantArray};
 
+use crate::access::{Gate, NO_VOLUMES};
+use crate::confinement::Introduced;
 use crate::congestion::Congestion;
 use crate::disk::{DiskJob, ResumeRecord};
 use crate::fan_out::{OwnRelay, Routes};
@@ -20,8 +22,8 @@ use crate::wire::planner::PlannerStatus;
 use crate::wire::status::ProcessStatus;
 use crate::wire::value::Stamp;
 use crate::{
-    ConnId, Epoch, Fingerprint, Formats, Incarnation, LogId, Member, Membership, NodeId, Note,
-    Readdressing, Role, Settings, Ticket, Time, codec, timeouts,
+    ConnId, Epoch, Fingerprint, Formats, Incarnation, LogFormat, LogId, Member, Membership, NodeId,
+    Note, Readdressing, Role, Settings, Ticket, Time, codec, timeouts,
 };
 
 const PATIENCE_IN_ROUND_TRIPS: u32 = 3;
@@ -73,6 +75,10 @@ pub struct Context {
     pub planner: Option<PlannerStatus>,
     pub audit_trail: crate::audit_trail::AuditTrail,
     pub requests: crate::RequestCounters,
+    /// The driver keeps it, if it uses TLS.
+    pub introduced: Option<Introduced>,
+    pub(crate) gate: Gate,
+    pub(crate) later_gate: Option<(LogFormat, Gate)>,
     pub(crate) rng: SmallRng,
     pub(crate) to_self: VecDeque<Envelope>,
     /// A membership that a role has just seen chosen.
@@ -124,6 +130,9 @@ impl Context {
             planner: None,
             audit_trail: Default::default(),
             requests: Default::default(),
+            introduced: None,
+            gate: NO_VOLUMES,
+            later_gate: None,
             rng,
             to_self: VecDeque::new(),
             announced: None,
@@ -143,6 +152,12 @@ impl Context {
             latencies: Default::default(),
             stalls: Stalls::default(),
         }
+    }
+
+    #[inline]
+    pub(crate) fn gate(&self) -> Gate {
+        let later = self.later_gate.filter(|&(format, _)| self.membership.format >= format);
+        later.map_or(self.gate, |(_, gate)| gate)
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

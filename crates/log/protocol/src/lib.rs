@@ -38,6 +38,7 @@ pub mod audit_trail;
 pub mod backup_places;
 pub mod client_memory;
 mod cluster_settings;
+pub mod confinement;
 pub mod context;
 pub mod disk;
 pub mod disk_history;

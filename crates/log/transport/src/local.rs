@@ -7,7 +7,8 @@
 //! begin with the usual mutual handshake, which tells each who the other is. They need no
 //! encryption after that, provided that the kernel connects them directly and not through a relay:
 //!
-//! 1. The client sends the [`ListenerProcess`]: the process that its kernel says is listening.
+//! 1. The client sends the [`ListenerProcess`]: the process that its kernel says is listening. If the
+//!    two have agreed on [`SIGNS_NAME`](crate::tls::SIGNS_NAME), its signature follows.
 //! 2. The sidecar answers with a [`Verdict`]. If it is that process, both sides go on without TLS.
 //!    If the client is on another machine, something relays it, and the sidecar hangs up instead.
 //!
@@ -19,10 +20,17 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::LazyLock;
 
+use gridlog_protocol::codec;
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
 use socket2::{Domain, SockAddr, Socket, Type};
 
+use crate::frame;
+use crate::handshake::WireError;
+use crate::tls::Signature;
+
+/// Enough for RSA with 8,192 bits, which is the largest key that TLS takes.
+const MOST_SIGNATURE_BYTES: usize = 1100;
 /// The kernel lowers it to its own limit.
 const BACKLOG: i32 = 65_535;
 /// A name has room for 107 bytes. The end of an address, with its port, tells a host's nodes apart.
@@ -105,6 +113,26 @@ impl ListenerProcess {
         let is_certain = are_kernels_known && are_namespaces_known && own.user != UNMAPPED_USER;
         Some(if is_certain && self == own { Verdict::DropTls } else { Verdict::KeepTls })
     }
+}
+
+/// The client's first message.
+pub fn opening(process: ListenerProcess, signature: Option<Signature>) -> Vec<u8> {
+    let mut bytes = process.to_bytes();
+    signature.iter().for_each(|it| frame::append(&codec::encode(it), &mut bytes));
+    bytes
+}
+
+/// Takes an [`opening`] from the front of `bytes`, if all of it is there.
+pub(crate) fn take_opening(
+    bytes: &mut &[u8],
+    is_signed: bool,
+) -> Result<Option<(ListenerProcess, Option<Signature>)>, WireError> {
+    let Some(process) = ListenerProcess::take(bytes) else { return Ok(None) };
+    if !is_signed {
+        return Ok(Some((process, None)));
+    }
+    let Some(signature) = frame::take(bytes, MOST_SIGNATURE_BYTES)? else { return Ok(None) };
+    Ok(Some((process, Some(codec::decode(signature)?))))
 }
 
 /// Listens, without blocking, as the sidecar whose `HOST:PORT` in the membership is `address`.

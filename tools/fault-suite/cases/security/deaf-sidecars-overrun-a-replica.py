@@ -10,7 +10,7 @@ from harness.case import CONTROL, main, need, now
 from harness.load import long_names
 from harness.programs import peak_mib
 from harness.sidecars import AbsentSidecars
-from harness.wire import blob, frame, partition_of, var
+from harness.wire import blob, frame, introduction, partition_of, var
 
 LIMIT_MIB, SECONDS = 64, 8
 STATED_MIB = LIMIT_MIB + 128
@@ -27,6 +27,9 @@ def scenario():
         cluster.start_servers()
         need(not cluster.load(long_names("/acme", 270_000), must=False), "the shard is not full")
         members, links = cluster.call("replica-0-0")
+        cluster.run("certs", "gateway")
+        for name in cluster.sidecars:  # A gateway acts for any tenant.
+            links[members.names[name]].send(introduction(members, f"{cluster.dir}/certs", "gateway", name))
         left = {link.socket: memoryview(reads(members, node)) for node, link in links.items()}
         for socket in left:
             socket.setblocking(False)

@@ -14,11 +14,12 @@ from harness.programs import site
 from harness.wire import blob, var
 
 GUESSES, SESSIONS = 20, 2**53 - 1
+ADMIN = wire.principal("admin", "admin")
 
 
 def batch(log, epoch, partition, responder, first_guess):
     reply_to = var(0) + bytes(8) + var(0)
-    opening = var(0) + reply_to + var(responder, 7)
+    opening = var(0) + reply_to + var(responder, ADMIN)
     command = var(8) + blob("/acme/missing") + var(1, 5, 0)
     # The facts Entry(Target, a directory) and Limits.
     facts = var(1, 1, 0, 1, 1, 99, 0, 0o755, 0, 0, 1, 0, 1, 1, 0) + var(2, 0, 0)
@@ -27,7 +28,7 @@ def batch(log, epoch, partition, responder, first_guess):
         position = first_guess + index
         session = (wire.xxh3(log) % SESSIONS + position) % SESSIONS + 1
         bodies = [
-            var(0, 1, partition) + reply_to + var(7, session, 1, 0, 1) + blob(command),
+            var(0, 1, partition) + reply_to + var(ADMIN, session, 1, 0, 1) + blob(command),
             var(1, position + 1 + 2 * index, session, 0, 0) + blob(facts),
         ]
         for offset, body in enumerate(bodies[:1] if CONTROL else bodies, 2 * index):
@@ -49,6 +50,7 @@ def scenario():
     forged = batch(members.log[1:], members.epoch, wire.partition_of("acme"), members.names["replica-0-0"], last + 1)
     with cluster.frozen(stolen):
         link = wire.Line(nodes["proxy-0"]["address"], certs, stolen, members.names[stolen], proxy)
+        link.send(wire.introduction(members, certs, "admin", stolen))
         link.send(members.log + var(members.epoch, 2, 0, 12345) + forged)
         time.sleep(3)
 

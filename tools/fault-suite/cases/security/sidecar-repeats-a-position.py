@@ -15,15 +15,16 @@ from harness.programs import site
 from harness.wire import blob, var
 
 GUESSES, SESSIONS = 20, 2**53 - 1
+ADMIN = wire.principal("admin", "admin")
 
 
 def batch(log, partition, responder, first_guess):
     reply_to = var(0) + bytes(8) + var(0)
-    opening = var(0) + reply_to + var(responder, 7)
+    opening = var(0) + reply_to + var(responder, ADMIN)
     records = b""
     for index in range(GUESSES):  # The batch's position decides the ID of the session.
         session = (wire.xxh3(log) % SESSIONS + first_guess + index) % SESSIONS + 1
-        sender = var(0) + bytes(8) + var(7, session, 0)
+        sender = var(0) + bytes(8) + var(ADMIN, session, 0)
         for seq, name in enumerate(["one", "two"], 1):
             offset = 2 * index + (seq - 1 if CONTROL else 0)
             mkdir = var(0) + blob("/acme/" + name) + var(0, 0)
@@ -45,6 +46,7 @@ def scenario():
     forged = batch(members.log[1:], wire.partition_of("acme"), members.names["replica-0-0"], last + 1)
     with cluster.frozen(stolen):
         link = wire.Line(nodes["proxy-0"]["address"], certs, stolen, members.names[stolen], proxy)
+        link.send(wire.introduction(members, certs, "admin", stolen))
         link.send(members.log + var(members.epoch, 2, 0, 12345) + forged)
         time.sleep(3)
 

@@ -139,7 +139,7 @@ async fn membership_at(cluster: &ClusterWith<impl Routes>, address: &str) -> Res
     else {
         return Err(Error::Unexpected);
     };
-    cluster.directory().learn(membership);
+    cluster.directory().learn_from(address, membership);
     Ok(())
 }
 

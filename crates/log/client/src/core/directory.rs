@@ -1,10 +1,11 @@
 //! What all the sessions of a process know about the cluster.
 
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use gridlog_flow::Bucket;
 use gridlog_protocol::{
-    ClusterId, GenesisHash, LogId, MachineId, Membership, NodeId, Role, Settings, Time,
+    ClusterId, Epoch, GenesisHash, LogId, MachineId, Membership, NodeId, Role, Settings, Time,
 };
 use gridlog_transport::handshake::{Greeting, Identity, Rejection};
 use rand::Rng;
@@ -60,11 +61,23 @@ struct State {
     /// The memberships later than the `view` that have given way to an earlier one, at most one for each
     /// revocation. Any of them may have been true after all, and then have the only servers that are left.
     disbelieved: Vec<Arc<Membership>>,
+    /// Those who have answered over TLS, by address. No revoked key has been among them.
+    callees: HashMap<String, Callee>,
+    /// The one of those that gave the `view`.
+    source: Option<String>,
     next_fetch: Time,
     /// How many addresses have been chosen to fetch the membership from.
     fetches: usize,
     next_sidecar_search: Time,
     trouble: Option<String>,
+}
+
+#[derive(Debug, Default)]
+struct Callee {
+    /// Those of all the certificates that have been shown at its address.
+    names: BTreeSet<String>,
+    /// The latest that it has shown.
+    epoch: Epoch,
 }
 
 /// A membership, with the nodes that clients talk to picked out.
@@ -184,19 +197,60 @@ impl Directory {
         self.lock().disbelieved.clone()
     }
 
-    /// Takes note that so many names are revoked by now.
-    pub fn note_revoked(&self, count: usize) {
+    /// Takes note that so many names are revoked by now, and says whether that is news.
+    pub fn note_revoked(&self, count: usize) -> bool {
         let mut state = self.lock();
-        state.may_be_forged |= state.revoked.is_some_and(|before| count > before);
+        let is_news = state.revoked.is_some_and(|before| count > before);
+        state.may_be_forged |= is_news;
         state.revoked = state.revoked.max(Some(count));
+        is_news
     }
 
-    /// Keeps `membership` if it is the latest yet, or the first since a name was revoked.
+    /// Takes note of the name in a certificate that was shown at this address.
+    pub fn note_callee(&self, address: &str, name: &str) {
+        self.lock().callees.entry(address.into()).or_default().names.insert(name.into());
+    }
+
+    /// Takes note that the node at this address is in that epoch.
+    pub(crate) fn note_epoch(&self, address: &str, epoch: Epoch) {
+        if let Some(callee) = self.lock().callees.get_mut(address) {
+            callee.epoch = callee.epoch.max(epoch);
+        }
+    }
+
+    /// Forgets what may have been said with a revoked key.
+    pub fn forget_callees(&self, is_revoked: impl Fn(&str) -> bool) {
+        let State { callees, source, .. } = &mut *self.lock();
+        callees.retain(|_, callee| !callee.names.iter().any(|it| is_revoked(it)));
+        source.take_if(|address| !callees.contains_key(address));
+    }
+
+    /// The latest that has been learned, unless a revoked key may have made it up.
+    pub(crate) fn undoubted_membership(&self) -> Option<Arc<Membership>> {
+        let state = self.lock();
+        let known = state.view.as_ref().map(|view| view.membership.clone());
+        known.filter(|_| !state.may_be_forged || state.source.is_some())
+    }
+
+    /// Keeps `membership` if it is the latest yet, or the first since a name was revoked. Even that one must be
+    /// as late as any epoch that a good key has shown, or a past grid could pass for the present one.
     pub fn learn(&self, membership: Arc<Membership>) {
+        self.take(membership, None);
+    }
+
+    /// The same, for the answer of the node at this address.
+    pub(crate) fn learn_from(&self, address: &str, membership: Arc<Membership>) {
+        self.note_epoch(address, membership.epoch);
+        self.take(membership, Some(address));
+    }
+
+    fn take(&self, membership: Arc<Membership>, source: Option<&str>) {
         let mut state = self.lock();
         let is_news = state.view.as_ref().is_none_or(|it| membership.epoch > it.membership.epoch);
-        if (is_news || state.may_be_forged) && membership.check().is_ok() {
-            state.may_be_forged = false;
+        let is_correction =
+            state.may_be_forged && state.callees.values().all(|it| it.epoch <= membership.epoch);
+        if (is_news || is_correction) && membership.check().is_ok() {
+            (state.may_be_forged, state.source) = (false, source.map(String::from));
             let replaced = state.view.as_ref().map(|view| view.membership.clone());
             state.disbelieved.extend(replaced);
             state.disbelieved.retain(|it| it.epoch > membership.epoch);

@@ -59,7 +59,7 @@ impl Scout {
     /// just been read when its key is revoked, and passes for the first since.
     pub fn on_membership(&mut self, from: LinkId, membership: Arc<Membership>) {
         if let Some(asked) = self.links.iter().position(|link| link.id() == from) {
-            self.directory.learn(membership);
+            self.directory.learn_from(self.links[asked].address(), membership);
             self.links.remove(asked);
         }
     }

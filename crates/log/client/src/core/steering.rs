@@ -171,9 +171,11 @@ impl Steering {
     pub fn on_welcome(&mut self, id: LinkId, tag: Tag, welcome: Welcome, now: Time) {
         let slow = self.slow();
         self.scout.hear_of(welcome.epoch);
-        if let Some(link) = self.link(id) {
-            link.on_welcome(tag, welcome, slow, now);
-        }
+        let Some(link) = self.link(id) else { return };
+        let is_news = link.welcome.is_none_or(|before| before.epoch != welcome.epoch);
+        let address = is_news.then(|| link.address().to_owned());
+        link.on_welcome(tag, welcome, slow, now);
+        address.iter().for_each(|it| self.scout.directory.note_epoch(it, welcome.epoch));
     }
 
     /// Requests have had outcomes on that link, so the batcher that goes with it is alive. Its pong

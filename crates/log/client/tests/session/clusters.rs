@@ -124,6 +124,24 @@ fn a_membership_that_a_thief_made_up_is_dropped_once_its_key_is_revoked() {
 }
 
 #[test]
+fn a_revocation_takes_a_client_back_only_past_what_revoked_keys_alone_have_shown() {
+    let first = Layout::default().membership().unwrap();
+    let present = Arc::new(Membership { epoch: Epoch(9), ..first.clone() });
+    let directory = directory(&first);
+    directory.note_revoked(0);
+    first.nodes.values().for_each(|it| directory.note_callee(&it.address, &it.name));
+    directory.learn(present.clone());
+    World::sharing(directory.clone(), present, Options::default(), 0).call(READ).0.unwrap();
+
+    for (count, are_nodes_revoked, epoch) in [(1, false, Epoch(9)), (2, true, first.epoch)] {
+        directory.note_revoked(count);
+        directory.forget_callees(|_| are_nodes_revoked);
+        directory.learn(first.clone().into());
+        assert_eq!(directory.membership().unwrap().epoch, epoch);
+    }
+}
+
+#[test]
 fn a_node_that_is_far_behind_cannot_strand_a_client_after_a_revocation() {
     let first = Layout::default().membership().unwrap();
     let mut present = Membership { epoch: Epoch(9), ..first.clone() };

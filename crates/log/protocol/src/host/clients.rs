@@ -52,6 +52,7 @@ impl<R: ReplicaRole> Host<R> {
         let Credentials { principal, rights } = self.credentials(conn).clone();
         let rights = rights.under(&self.cx.membership);
         let mut sender = Sender { conn, principal, refusals: Vec::new() };
+        let is_stranger = self.cannot_speak_for(principal);
         let (mut cost, mut outcome) = (Cost::ZERO, Ok(()));
         while !requests.is_empty() && cost < budget && outcome.is_ok() {
             let (answered_before, unread) = (self.cx.answered_bytes, *requests);
@@ -61,6 +62,13 @@ impl<R: ReplicaRole> Host<R> {
                 cost += price::NAMED_PARTITION * listed_partitions(&request);
                 if !self.authorize(&sender, &rights, &request) {
                     return;
+                }
+                if is_stranger
+                    && !request.needs_no_rights()
+                    && !matches!(request, Request::Admin { .. })
+                {
+                    self.refuse(conn, &request, Refusal::Unavailable);
+                    return self.welcome(conn, Tag::UNASKED, None);
                 }
                 if let Request::Write { client, seq, command, .. } = request {
                     self.cx.audit_write(sender.principal, client, seq, command);
@@ -90,6 +98,13 @@ impl<R: ReplicaRole> Host<R> {
     /// Who is charged for an open connection's requests.
     pub fn tenant_of(&self, conn: ConnId) -> Principal {
         self.clients[&conn].principal
+    }
+
+    /// Whether this is a sidecar that has no proof of that client's call, so that servers would drop its requests.
+    #[inline]
+    fn cannot_speak_for(&self, principal: Principal) -> bool {
+        !self.cx.is_trusted()
+            && self.cx.only_clients_of(self.cx.me).is_some_and(|it| !it.contains_key(&principal))
     }
 
     fn credentials(&mut self, conn: ConnId) -> &mut Credentials {
@@ -125,7 +140,7 @@ impl<R: ReplicaRole> Host<R> {
         let is_permitted = if is_revoked {
             request.needs_no_rights()
         } else {
-            rights.permit(request, self.gate())
+            rights.permit(request, self.cx.gate())
         };
         if !is_permitted {
             self.cx.note(Note::RequestsDenied);
@@ -164,7 +179,8 @@ impl<R: ReplicaRole> Host<R> {
     }
 
     pub(super) fn welcome(&mut self, conn: ConnId, tag: Tag, unbatcher: Option<NodeId>) {
-        let (cut_off, cx) = (self.is_cut_off(), &mut self.cx);
+        let cannot_serve = self.is_cut_off() || self.cannot_speak_for(self.tenant_of(conn));
+        let cx = &mut self.cx;
         // A batcher's reports to its homes show as much as the unbatcher's pings, and need no more links.
         if !self.batcher.as_ref().is_some_and(|batcher| batcher.has_homes()) {
             self.unbatcher.iter_mut().for_each(|unbatcher| unbatcher.on_hello(cx));
@@ -176,7 +192,7 @@ impl<R: ReplicaRole> Host<R> {
             conn,
             epoch: cx.membership.epoch,
             redirect: leader.filter(|&leader| cx.membership.plain && leader != cx.me),
-            leave: cut_off || self.draining_since.is_some(),
+            leave: cannot_serve || self.draining_since.is_some(),
             distance: distance(None),
             distance_with_unbatcher: distance(unbatcher),
             log_delay: self.batcher.as_ref().map(|it| it.log_delay(cx)).unwrap_or_default(),

@@ -16,7 +16,7 @@ use self::log_identity::LogDiscovery;
 use self::replica::Hosted;
 pub use self::replica::{ReplicaContext, ReplicaRole};
 use crate::acceptor::Acceptor;
-use crate::access::{Credentials, Gate, NO_VOLUMES};
+use crate::access::{Credentials, Gate};
 use crate::batcher::Batcher;
 use crate::disk::{DiskEvent, Recovered};
 use crate::fan_out::Relay;
@@ -66,8 +66,6 @@ pub struct Host<R: ReplicaRole> {
     welcomed: BTreeMap<ConnId, Option<NodeId>>,
     /// How long the requests that the driver hands over next have waited to be read, at most.
     pub read_wait: Duration,
-    gate: Gate,
-    later_gate: Option<(LogFormat, Gate)>,
     /// The tenants whose names have been revoked. They could still come through a gateway.
     revoked: BTreeSet<Principal>,
 
@@ -112,8 +110,6 @@ impl<R: ReplicaRole> Host<R> {
             clients: BTreeMap::new(),
             welcomed: BTreeMap::new(),
             read_wait: Duration::ZERO,
-            gate: NO_VOLUMES,
-            later_gate: None,
             revoked: BTreeSet::new(),
             relay: Relay::default(),
             gossip: Gossip::default(),
@@ -127,19 +123,15 @@ impl<R: ReplicaRole> Host<R> {
     }
 
     /// Without a gate, a client that is limited to some volumes can use none.
-    pub fn with_gate(self, gate: Gate) -> Self {
-        Host { gate, ..self }
+    pub fn with_gate(mut self, gate: Gate) -> Self {
+        self.cx.gate = gate;
+        self
     }
 
     /// Sets a gate that takes the place of the first once the log has that format.
-    pub fn with_later_gate(self, later_gate: Option<(LogFormat, Gate)>) -> Self {
-        Host { later_gate, ..self }
-    }
-
-    #[inline]
-    fn gate(&self) -> Gate {
-        let later = self.later_gate.filter(|&(format, _)| self.cx.membership.format >= format);
-        later.map_or(self.gate, |(_, gate)| gate)
+    pub fn with_later_gate(mut self, later_gate: Option<(LogFormat, Gate)>) -> Self {
+        self.cx.later_gate = later_gate;
+        self
     }
 
     /// What the sender on a link is, if it claims to be `from` and its certificate has this `name`.
@@ -256,7 +248,10 @@ impl<R: ReplicaRole> Host<R> {
             Message::Leader(message) => self.leader.as_mut()?.on_message(from, message, cx),
             Message::Proxy(message) => self.proxy.as_mut()?.on_message(from, message, cx),
             Message::Acceptor(message) => self.acceptor.as_mut()?.on_message(from, message, cx),
-            Message::Replica(message) => {
+            Message::Replica(mut message) => {
+                if let ToReplica::Read { queries, .. } = &mut message {
+                    *queries = cx.confine(from, |it| it.screen(std::mem::take(queries)));
+                }
                 self.replica.as_mut()?.deliver(cx, |it, cx| it.on_message(from, message, cx))
             }
             Message::Unbatcher(replies) => unbatcher::on_replies(replies, &mut self.duplicates, cx),
@@ -278,6 +273,7 @@ impl<R: ReplicaRole> Host<R> {
             Message::Found(asker, found) => self.on_found(from, asker, found)?,
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
             Message::Fingerprint(_) | Message::Pulse { .. } => {}
+            Message::Introduction(_) | Message::AskIntroductions => {}
             Message::LaterFormat(format) => self.unserved_format = Some(format),
             Message::RollCall => self.answer_roll_call(from),
             Message::FanOut(message) => self.on_fan_out(from, epoch, message),

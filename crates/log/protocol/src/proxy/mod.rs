@@ -205,8 +205,13 @@ impl Proxy {
         let mut held = voting.chain(&self.queue);
         let is_repeat = held.any(|other| (other.from, other.ticket) == (from, ticket));
         if !is_repeat && self.queued_bytes < MAX_QUEUED_BYTES {
-            let batch = if is_trusted { Some(batch) } else { rebuild(&batch, &cx.membership) };
+            let batch =
+                if is_trusted { Some(batch) } else { cx.confine(from, |it| rebuild(&batch, it)) };
             let Some(batch) = batch else { return cx.note(Note::MessagesDenied) };
+            if !is_trusted && batch == Batch::default() {
+                // All of it was left out. The sidecar would send it for ever, and take the log for stalled.
+                return cx.send(from, Message::Batcher(ToBatcher::Logged { ticket }));
+            }
             self.queued_bytes += batch.size_bytes();
 
             let is_votes = batch.width == 0 && cx.membership.has_role(from, Role::Replica);

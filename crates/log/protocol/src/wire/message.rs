@@ -88,6 +88,10 @@ pub enum Message {
         own: Pulse,
         echo: Option<Pulse>,
     },
+    /// From a sidecar's driver to a server's, from format 5: the proof that a client has called it.
+    Introduction(Bytes),
+    /// The other way: introduce every client again.
+    AskIntroductions,
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -156,6 +160,7 @@ impl Message {
                 | Message::Log(LogInquiry::Ask { .. })
                 | Message::Hello
                 | Message::Fingerprint(_)
+                | Message::Introduction(_)
                 | Message::Mark { .. }
                 | Message::MarkReceipt { .. }
         )
@@ -184,6 +189,7 @@ impl Message {
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
             Message::Fingerprint(_) | Message::LaterFormat(_) | Message::RollCall => false,
             Message::Pulse { .. } => false,
+            Message::Introduction(_) | Message::AskIntroductions => true,
             // Most links of a large cluster thus need only one connection.
             Message::FanOut(_) | Message::BulkyPong(_) => true,
         }

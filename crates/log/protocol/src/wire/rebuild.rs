@@ -5,7 +5,8 @@
 //! key lies on a frontend's host, and a record that crashes a replica does so again at every
 //! restart. So a sidecar chooses only the requests. Their positions and recipients are chosen here.
 //!
-//! Invariant: a batch that a batcher built in the proxy's epoch comes out byte for byte the same.
+//! Invariant: a batch that a batcher built in the proxy's epoch comes out byte for byte the same, but for
+//! the requests that the sidecar [may not send](crate::confinement).
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -16,24 +17,28 @@ use super::builder::{BatchBuilder, MAX_COPIES_BYTES};
 use super::frontend::{is_valid_logged_read, is_valid_write};
 use super::record::{CommandDecoder, Entries, Entry};
 use super::value::{Batch, Broadcast, Command, Placed};
-use crate::{Membership, ShardId, codec};
+use crate::confinement::Confinement;
+use crate::{Membership, Route, ShardId, codec};
 
 /// A batcher seals a batch once it is full, so only its last record can be large.
 const MAX_BATCH_BYTES: usize = MAX_COPIES_BYTES + (4 << 20);
 
-/// The same requests in a batch that is built under `membership`.
+/// The requests that `rules` cover, in a batch that is built under their membership. It may be empty.
 ///
 /// `None` if a batcher could not have built it, or only one that is in a later epoch. That batcher
 /// sends the batch again, until the proxy has caught up.
-pub fn rebuild(batch: &Batch, membership: &Membership) -> Option<Batch> {
-    let slices = &batch.by_shard;
+pub fn rebuild(batch: &Batch, rules: &mut Confinement) -> Option<Batch> {
+    let (slices, membership) = (&batch.by_shard, rules.membership);
     require(batch.size_bytes() <= MAX_BATCH_BYTES)?;
     require(slices.is_sorted_by(|one, next| one.shard < next.shard))?;
     require(slices.last().is_none_or(|last| last.shard < membership.next_shard))?;
 
     let mut builder = BatchBuilder::default();
     for record in codec::decode_each(&batch.broadcast) {
-        builder.push_broadcast(&record.ok().filter(|it| may_come_from_batcher(it, membership))?);
+        let record = record.ok()?;
+        if is_covered(&record, rules)? {
+            builder.push_broadcast(&record);
+        }
     }
     let (mut decoder, mut last_offset) = (CommandDecoder::default(), None);
     for (shard, offset, entry) in InOrder::of(batch) {
@@ -45,15 +50,15 @@ pub fn rebuild(batch: &Batch, membership: &Membership) -> Option<Batch> {
             Entry::Command(record) => {
                 let Placed { partition, command, .. } = decoder.decode(record)?;
                 require(is_within_limits(&command, membership))?;
-                builder.push_command(shard, partition, command);
+                if rules.covers(command.principal, &Route::One(partition), command.bytes) {
+                    builder.push_command(shard, partition, command);
+                }
             }
-            Entry::Addressed(envelope) => {
-                push_addressed(&mut builder, envelope.open()?, membership)?
-            }
+            Entry::Addressed(envelope) => push_addressed(&mut builder, envelope.open()?, rules)?,
         }
         require(builder.size_bytes() <= MAX_BATCH_BYTES)?;
     }
-    require(!builder.is_empty())?;
+    require(last_offset.is_some() || !batch.broadcast.is_empty())?;
     Some(builder.seal(|shard| {
         let named = slices.binary_search_by_key(&shard, |slice| slice.shard).ok();
         let named = named.map(|index| slices[index].responder);
@@ -64,16 +69,17 @@ pub fn rebuild(batch: &Batch, membership: &Membership) -> Option<Batch> {
 fn push_addressed(
     builder: &mut BatchBuilder,
     Opened { epoch, record, .. }: Opened<'_>,
-    membership: &Membership,
+    rules: &mut Confinement,
 ) -> Option<()> {
-    let (participants, bytes) = match &record {
+    let membership = rules.membership;
+    let (participants, principal, bytes) = match &record {
         Addressed::Transaction { participants, command } => {
             require(participants.is_valid() && is_within_limits(command, membership))?;
-            (participants, command.bytes.len())
+            (participants, command.principal, command.bytes)
         }
-        Addressed::Read { partitions, reply_to, query, .. } => {
+        Addressed::Read { partitions, principal, reply_to, query } => {
             require(is_valid_logged_read(partitions, query) && reply_to.is_known_in(membership))?;
-            (partitions, query.len())
+            (partitions, *principal, *query)
         }
         Addressed::Vote { .. }
         | Addressed::FirstVotes { .. }
@@ -84,19 +90,32 @@ fn push_addressed(
     require(epoch <= membership.epoch)?;
     // A record of an earlier epoch has no effect, and its first participant tells the client so.
     let recipients = if epoch == membership.epoch { participants } else { &participants[..1] };
-    require(bytes * membership.placement.count_shards_seeing(recipients) <= MAX_COPIES_BYTES)?;
-    builder.push_addressed(recipients, &record, &membership.placement, epoch);
+    require(
+        bytes.len() * membership.placement.count_shards_seeing(recipients) <= MAX_COPIES_BYTES,
+    )?;
+    if rules.covers(principal, &Route::Many(participants.clone()), bytes) {
+        builder.push_addressed(recipients, &record, &membership.placement, epoch);
+    }
     Some(())
 }
 
-fn may_come_from_batcher(record: &Broadcast<'_>, membership: &Membership) -> bool {
-    match record {
-        Broadcast::Moving { command, .. } => is_within_limits(command, membership),
-        Broadcast::OpenSession { reply_to, .. }
-        | Broadcast::OpenProvisionalSession { reply_to, .. }
-        | Broadcast::ConfirmSession { reply_to, .. }
-        | Broadcast::CloseSession { reply_to, .. } => reply_to.is_known_in(membership),
-        Broadcast::Renew { .. } | Broadcast::Reserve { .. } | Broadcast::Watch(_) => true,
+/// `None` if no batcher writes such a record.
+fn is_covered(record: &Broadcast<'_>, rules: &mut Confinement) -> Option<bool> {
+    match *record {
+        Broadcast::Moving { partition, command, .. } => {
+            is_within_limits(&command, rules.membership)
+                .then(|| rules.covers(command.principal, &Route::One(partition), command.bytes))
+        }
+        Broadcast::OpenSession { reply_to, principal, .. }
+        | Broadcast::OpenProvisionalSession { reply_to, principal, .. }
+        | Broadcast::ConfirmSession { reply_to, principal, .. }
+        | Broadcast::CloseSession { reply_to, principal, .. } => {
+            reply_to.is_known_in(rules.membership).then(|| rules.covers_sessions_of(principal))
+        }
+        Broadcast::Renew { principal, .. } | Broadcast::Reserve { principal, .. } => {
+            Some(rules.covers_sessions_of(principal))
+        }
+        Broadcast::Watch(_) => Some(true),
         Broadcast::Memory(_)
         | Broadcast::Growth(_)
         | Broadcast::Message(_)
@@ -104,7 +123,7 @@ fn may_come_from_batcher(record: &Broadcast<'_>, membership: &Membership) -> boo
         | Broadcast::SessionCapacity { .. }
         | Broadcast::TransactionInRelease01 { .. }
         | Broadcast::VoteInRelease01 { .. }
-        | Broadcast::MemoryInRelease01 { .. } => false,
+        | Broadcast::MemoryInRelease01 { .. } => None,
     }
 }
 

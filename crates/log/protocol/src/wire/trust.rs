@@ -118,7 +118,7 @@ fn is_sidecars_kind(mut bytes: &[u8]) -> Result<bool, Malformed> {
             LogInquiryKind::Answer => return Ok(false),
         },
         MessageKind::AskEcho | MessageKind::Hello | MessageKind::Fingerprint => 0,
-        MessageKind::Mark | MessageKind::MarkReceipt => 0,
+        MessageKind::Mark | MessageKind::MarkReceipt | MessageKind::Introduction => 0,
         _ => return Ok(false),
     };
     Ok(list_items <= MAX_LIST_ITEMS)

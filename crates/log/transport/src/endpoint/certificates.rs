@@ -5,10 +5,7 @@ use std::time::SystemTime;
 use super::Endpoint;
 use super::connection::Key;
 use super::hangup::Hangup;
-use crate::tls::RulesVersion;
-
-/// Verifying the certificates of thousands of clients takes seconds, so it is spread over rounds.
-const VERIFICATIONS_PER_ROUND: usize = 32;
+use crate::tls::{RulesVersion, VERIFICATIONS_PER_ROUND};
 
 /// All open connections have passed under `rules`, and none needs another check before `due`.
 #[derive(Default)]

@@ -74,7 +74,8 @@ impl Endpoint {
             socket::limit_unsent_bytes(&self.connections[key].stream.socket);
         }
         self.welcome(key, Party::Client(conn));
-        self.notices.push(Notice::ClientOpened(conn, holder));
+        let introduction = self.connections[key].stream.take_introduction();
+        self.notices.push(Notice::ClientOpened(conn, holder, introduction));
         if self.clients.len() > UNDELEGATED_CLIENTS && !self.io_threads.is_empty() {
             let stream = &mut self.connections[key].stream;
             self.poller.forget(&stream.socket)?;

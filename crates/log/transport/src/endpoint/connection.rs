@@ -128,7 +128,7 @@ impl Connection {
     pub fn read_opening<'a, T>(
         &mut self,
         bytes: &'a [u8],
-        take: fn(&mut &[u8]) -> Result<Option<T>, WireError>,
+        take: impl FnOnce(&mut &[u8]) -> Result<Option<T>, WireError>,
     ) -> Result<Option<(T, &'a [u8])>, WireError> {
         self.opening.extend_from_slice(bytes);
         let mut rest = &self.opening[..];

@@ -55,7 +55,7 @@ use self::stream::Stream;
 use self::tenants::Tenants;
 use crate::handshake::Identity;
 use crate::local;
-use crate::tls::{Holder, Tls};
+use crate::tls::{Holder, Introduction, Tls};
 
 /// Callers cannot flood the log: one of their faults is reported in this time.
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
@@ -69,8 +69,8 @@ pub trait Handler {
     fn on_message_denied(&mut self) {}
     /// Only a hint: messages to `peer` may have been lost, and it may be down.
     fn on_link_down(&mut self, peer: NodeId);
-    /// There is a `holder` exactly when the endpoint uses TLS.
-    fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>);
+    /// There is a `holder` exactly when the endpoint uses TLS. Only a local client can have a `proof`.
+    fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>, proof: Option<Introduction>);
     /// The socket that is read next has waited this long for its turn.
     fn on_client_backlog(&mut self, _wait: Duration) {}
     /// The requests that are served next have been here for at most this long. That includes their
@@ -103,7 +103,7 @@ pub struct Traffic {
 /// News for the handler, kept until it is at hand.
 enum Notice {
     LinkDown(NodeId),
-    ClientOpened(ConnId, Option<Holder>),
+    ClientOpened(ConnId, Option<Holder>, Option<Introduction>),
     ClientClosed(ConnId),
 }
 
@@ -321,7 +321,9 @@ impl Endpoint {
         for notice in self.notices.drain(..) {
             match notice {
                 Notice::LinkDown(peer) => handler.on_link_down(peer),
-                Notice::ClientOpened(conn, holder) => handler.on_client_open(conn, holder),
+                Notice::ClientOpened(conn, holder, proof) => {
+                    handler.on_client_open(conn, holder, proof)
+                }
                 Notice::ClientClosed(conn) => handler.on_client_close(conn),
             }
         }

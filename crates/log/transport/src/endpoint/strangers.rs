@@ -9,7 +9,7 @@ use super::hangup::Hangup;
 use super::socket::Socket;
 use super::stream::Stream;
 use crate::handshake::{Greeting, MAGIC, Rejection, Reply, Speaker, WireError, take_with_formats};
-use crate::local::ListenerProcess;
+use crate::local;
 
 const ACCEPTS_PER_ROUND: usize = 64;
 /// When strangers fill their room, the oldest gives way to a new caller, but not before it has had
@@ -78,8 +78,7 @@ impl Endpoint {
         if *ending {
             return Err(io::Error::from(ErrorKind::UnexpectedEof).into());
         }
-        stream.start_tls(rustls::ServerConnection::new(tls.server_config())?);
-        Ok(())
+        Ok(stream.accept_tls(tls)?)
     }
 
     /// Reads a stranger's greeting, and returns the bytes that follow it.
@@ -109,9 +108,11 @@ impl Endpoint {
 
     /// Settles with a [local](crate::local) client whether to go on with TLS.
     fn read_listener_process(&mut self, key: Key, bytes: &[u8]) -> Result<(), Hangup> {
-        let take = |bytes: &mut &[u8]| Ok(ListenerProcess::take(bytes));
         let connection = &mut self.connections[key];
-        let Some((process, early)) = connection.read_opening(bytes, take)? else { return Ok(()) };
+        let is_signed = connection.stream.awaits_signature();
+        let opening = connection.read_opening(bytes, |it| local::take_opening(it, is_signed))?;
+        let Some(((process, signature), early)) = opening else { return Ok(()) };
+        signature.into_iter().for_each(|it| connection.stream.set_signature(it));
         if !early.is_empty() {
             return Err(Hangup::Refused(Rejection::Unreadable));
         }

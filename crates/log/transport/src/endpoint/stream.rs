@@ -1,14 +1,14 @@
 //! A non-blocking socket, with or without TLS.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use super::hangup::Hangup;
 use super::io_threads::Delegated;
 use super::outbox::Outbox;
 use super::socket::Socket;
 use crate::local::Verdict;
-use crate::tls::{Holder, Peer};
+use crate::tls::{Holder, Introduction, Peer, SIGNS_NAME, Signature, Tls};
 
 /// Enough that one write carries a good-sized batch.
 pub const LINK_TLS_BUFFER_BYTES: usize = 256 << 10;
@@ -23,6 +23,8 @@ pub struct Stream {
     pub delegated: Option<Delegated>,
     tls: Option<Box<rustls::Connection>>,
     peer: Option<Box<Peer>>,
+    /// What a local client has signed.
+    signature: Option<Arc<OnceLock<Signature>>>,
     /// Whether this is a local client, and the two sides have settled whether to keep TLS.
     has_verdict: bool,
     /// Bytes read that have not come out of TLS as plain text, and have not been charged for.
@@ -37,9 +39,19 @@ impl Stream {
             delegated: None,
             tls: None,
             peer: None,
+            signature: None,
             has_verdict: false,
             framing_bytes: 0,
         }
+    }
+
+    /// Starts TLS as the side that was called.
+    pub fn accept_tls(&mut self, tls: &Tls) -> Result<(), rustls::Error> {
+        let config = match self.socket.is_local() {
+            true => tls.local_server_config(self.signature.insert(Arc::default()).clone())?,
+            false => tls.server_config(),
+        };
+        rustls::ServerConnection::new(config).map(|session| self.start_tls(session))
     }
 
     pub fn start_tls(&mut self, session: impl Into<rustls::Connection>) {
@@ -73,6 +85,20 @@ impl Stream {
     /// [`ListenerProcess`](crate::local::ListenerProcess).
     pub fn awaits_listener_process(&self) -> bool {
         self.socket.is_local() && self.tls.is_some() && !self.has_verdict
+    }
+
+    /// Whether a signature of the sidecar's name follows those bytes.
+    pub fn awaits_signature(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.alpn_protocol() == Some(SIGNS_NAME))
+    }
+
+    pub fn set_signature(&mut self, signature: Signature) {
+        self.signature = Some(Arc::new(signature.into()));
+    }
+
+    /// The proof that this local client has called, if it has given one.
+    pub fn take_introduction(&mut self) -> Option<Introduction> {
+        Introduction::of(self.peer.as_ref()?, self.signature.take()?.get()?.clone())
     }
 
     /// Queues the verdict for a client whose [`peer`](Self::peer) is known, and acts on it.

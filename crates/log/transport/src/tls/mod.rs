@@ -2,10 +2,12 @@
 //! certificate says what its [`Holder`] is.
 
 mod authority;
+mod callees;
 mod callers;
 mod chain;
 mod grants;
 mod holder;
+mod introduction;
 mod peer;
 mod revocation;
 mod signer;
@@ -18,11 +20,13 @@ use std::time::{Duration, SystemTime};
 use std::{fmt, io, thread};
 
 pub use authority::{Authority, holder_in};
+use callees::Shunned;
 pub use callers::{Caller, Callers};
 use grants::Grants;
 pub use grants::record_grant;
 pub use holder::{Grant, Holder, Kind};
-pub use peer::{Peer, RulesVersion};
+pub use introduction::{Introduction, SIGNS_NAME, Signature, sign_name};
+pub use peer::{Peer, RulesVersion, VERIFICATIONS_PER_ROUND};
 pub use revocation::{Revoked, revoke, revoked_along_with, revoked_in};
 use revocation::{Rules, Unrevoked};
 use rustls::client::{Resumption, WebPkiServerVerifier};
@@ -130,6 +134,7 @@ struct Loaded {
     authorities: Arc<RootCertStore>,
     grants: Grants,
     verifier: Arc<dyn ClientCertVerifier>,
+    of_servers: Arc<Unrevoked<WebPkiServerVerifier>>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
 }
@@ -305,8 +310,12 @@ impl Loaded {
         verifier.verify_client_cert(leaf, intermediates, unix_time(time))?;
 
         let grants = Grants::of(&pems[0]);
-        let rules =
-            Rules { revoked: revoked.clone(), grants: grants.clone(), callers: callers.clone() };
+        let rules = Rules {
+            revoked: revoked.clone(),
+            grants: grants.clone(),
+            callers: callers.clone(),
+            shunned: None,
+        };
         let verifier = Arc::new(Unrevoked(verifier, rules.clone()));
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -314,10 +323,11 @@ impl Loaded {
             .with_single_cert(chain.clone(), key.clone_key())?;
         let of_servers =
             WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let of_servers = Arc::new(Unrevoked(of_servers, rules));
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Unrevoked(of_servers, rules)))
+            .with_custom_certificate_verifier(of_servers.clone())
             .with_client_auth_cert(chain, key)?;
         // A resumed session would carry an old certificate's rights past its renewal.
         server.send_tls13_tickets = 0;
@@ -331,6 +341,7 @@ impl Loaded {
             authorities: roots,
             grants,
             verifier,
+            of_servers,
             client,
             server,
         })

@@ -12,6 +12,9 @@ use x509_parser::parse_x509_certificate;
 
 use super::{Holder, Kind, Tls, chain};
 
+/// Verifying the certificates of thousands of clients takes seconds, so it is spread over rounds.
+pub const VERIFICATIONS_PER_ROUND: usize = 32;
+
 pub struct Peer {
     holder: Holder,
     /// Its own certificate, and then those that lead to an authority.
@@ -35,14 +38,27 @@ impl Peer {
     /// `None` until the handshake has shown a certificate that names its holder.
     pub fn of(session: &CommonState) -> Option<Peer> {
         let chain = session.peer_certificates().filter(|_| !session.is_handshaking())?.to_vec();
+        Peer::new(chain, RulesVersion::default())
+    }
+
+    /// Certificates that no handshake of this process has verified. The first [`check`](Self::check) does.
+    pub(super) fn unverified(chain: Vec<CertificateDer<'static>>) -> Option<Peer> {
+        Peer::new(chain, RulesVersion { verifier: usize::MAX, ..Default::default() })
+    }
+
+    fn new(chain: Vec<CertificateDer<'static>>, accepted: RulesVersion) -> Option<Peer> {
         let (holder, shown_at) = (Holder::of(chain.first()?)?, SystemTime::now());
-        let mut peer = Peer { holder, chain, shown_at, expiry: None, accepted: Default::default() };
+        let mut peer = Peer { holder, chain, shown_at, expiry: None, accepted };
         peer.expiry = peer.first_expiry_after(UNIX_EPOCH);
         Some(peer)
     }
 
     pub fn holder(&self) -> &Holder {
         &self.holder
+    }
+
+    pub(super) fn chain(&self) -> &[CertificateDer<'static>] {
+        &self.chain
     }
 
     /// When it must be checked again, even if the rules stay the same.

@@ -19,7 +19,7 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, 
 use twox_hash::XxHash3_64;
 
 use super::authority::{PUBLIC, replace};
-use super::{Callers, Grant, Grants, Holder, Kind, TlsError, read, roots};
+use super::{Callers, Grant, Grants, Holder, Kind, Shunned, TlsError, read, roots};
 
 const LABEL: &str = "revoked";
 
@@ -143,11 +143,16 @@ pub(super) struct Rules {
     pub revoked: Arc<Revoked>,
     pub grants: Grants,
     pub callers: Arc<Callers>,
+    pub shunned: Option<Shunned>,
 }
 
 impl Rules {
     fn check(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
-        let is_withdrawn = |it: Holder| self.revoked.contains(&it.name) || !self.grants.allow(&it);
+        let is_withdrawn = |it: Holder| {
+            self.revoked.contains(&it.name)
+                || !self.grants.allow(&it)
+                || self.shunned.as_ref().is_some_and(|all| all.contains(&it.name))
+        };
         match Holder::of(certificate).is_some_and(is_withdrawn) {
             true => Err(CertificateError::Revoked.into()),
             false => Ok(()),

@@ -10,7 +10,7 @@ use gridlog_protocol::{
     Placement, Principal, Served, ShardId, Slot, codec,
 };
 use gridlog_transport::handshake::{CallerReader, Greeting, Identity, WireError};
-use gridlog_transport::tls::{Holder, Tls};
+use gridlog_transport::tls::{Holder, Introduction, Tls};
 use gridlog_transport::{Endpoint, Handler, Limits, frame};
 
 pub const CLUSTER: ClusterId = ClusterId(1);
@@ -59,7 +59,7 @@ impl Handler for Heard {
         self.down.push(peer);
     }
 
-    fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>) {
+    fn on_client_open(&mut self, conn: ConnId, holder: Option<Holder>, _: Option<Introduction>) {
         self.tenants.insert(conn, holder.as_ref().map(Holder::principal).unwrap_or_default());
         self.opened.push((conn, holder));
     }

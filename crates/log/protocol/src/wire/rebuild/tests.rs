@@ -10,6 +10,13 @@ use crate::{
 const EPOCH: Epoch = Epoch(7);
 const REPLY_TO: ReplyTo = ReplyTo { unbatcher: NodeId(1), conn: ConnId(2), tag: Tag(3) };
 
+/// As in a cluster without TLS.
+fn rebuild(batch: &Batch, membership: &Membership) -> Option<Batch> {
+    let mut cx = testing::two_proxies();
+    cx.membership = membership.clone().into();
+    cx.confine(NodeId(1), |rules| super::rebuild(batch, rules))
+}
+
 fn membership(shards: u16) -> Membership {
     let (placement, next_shard) = (Placement::even(shards), ShardId(shards));
     let any = Membership::clone(&testing::two_proxies().membership);

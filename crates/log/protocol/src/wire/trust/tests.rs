@@ -51,6 +51,7 @@ fn a_sidecars_messages_are_decoded() {
         Message::AskEcho { asker: Role::Batcher, sent: Time(1) },
         Message::Log(LogInquiry::Ask { ticket }),
         Message::Hello,
+        Message::Introduction(vec![1; 9].into()),
         Message::Fingerprint(Fingerprint(7)),
         Message::Mark { mark: Default::default(), padding: vec![0; 9].into() },
         Message::MarkReceipt { mark: Default::default(), padding: vec![0; 9].into() },
