@@ -93,6 +93,8 @@ func (p *player) play(ctx context.Context, files *gridlog.Client, words []string
 		err = files.Rename(ctx, words[1], words[2], gridlog.RenameOptions{})
 	case "delete_all":
 		err = files.DeleteAll(ctx, words[1], always)
+	case "break_all":
+		err = files.DeleteAll(ctx, words[1], gridlog.If{BreakLeases: true})
 	case "set_trash":
 		err = files.SetTrash(ctx, words[1], seconds)
 	case "stop_collecting":

@@ -153,6 +153,10 @@ func (c *Client) clearDoubts(ctx context.Context, leases ...*Lease) {
 			}
 		})
 	}
+	awaitRenewals(ctx, &renewals)
+}
+
+func awaitRenewals(ctx context.Context, renewals *sync.WaitGroup) {
 	waiting, stop := context.WithCancel(ctx)
 	go func() {
 		defer stop()

@@ -6,12 +6,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"gridlog/pb"
 )
 
-// A recursive delete that a lease has stopped goes again with all of its client's tokens. One that is
-// being granted may arrive only after the first repeat.
+// A recursive delete that a lease has stopped goes again if it lacked one of its client's tokens. One
+// that is being granted may arrive only after the first repeat.
 const mostRepeats = 3
 
 // leased holds a client's leases, from before each is asked for, and tells them of the client's own
@@ -44,8 +45,7 @@ type leasedFile struct {
 func (f leasedFile) isInDoubt() bool { return f.clearedDoubts < f.doubts }
 
 func (f leasedFile) mayBeBelow(tree *pb.DeleteRequest) bool {
-	// Without BreakLeases, the service refuses to end a lease that this misses.
-	return tree.BreakLeases || f.hasStrayed || f.moves > 0 || strings.HasPrefix(f.path, tree.Path+"/")
+	return f.hasStrayed || f.moves > 0 || strings.HasPrefix(f.path, tree.Path+"/")
 }
 
 func (all *leased) add(l *Lease) {
@@ -75,16 +75,58 @@ func (all *leased) forget(l *Lease) {
 // changing makes a write that deletes or renames. It ends by renewing each lease whose file may have
 // been deleted.
 func (c *Client) changing(ctx context.Context, it *change, send func() error) error {
+	// The service refuses to end a lease that the paths miss, unless it is to break leases.
+	knowsAll := slices.ContainsFunc(it.removedTrees, (*pb.DeleteRequest).GetBreakLeases)
+	isWanted := func(f leasedFile) bool { return knowsAll || slices.ContainsFunc(it.removedTrees, f.mayBeBelow) }
+	if len(it.removedTrees) > 0 {
+		c.locate(ctx, isWanted)
+	}
 	var err error
 	for repeats := 0; repeats == 0 || repeats <= mostRepeats && c.leased.beginAgain(it, err); repeats++ {
 		c.leased.begin(it)
 		err = send()
 		c.leased.end(it, err)
+		if errors.Is(err, ErrLeaseHeld) && len(it.removedTrees) > 0 && !knowsAll {
+			knowsAll = true
+			c.locate(ctx, isWanted)
+		}
 	}
 	if err == nil && len(it.removing) > 0 {
 		c.clearDoubts(ctx, it.removing...)
 	}
 	return err
+}
+
+// locate renews leases, which shows whether each is still alive and at its path. One that has ended
+// before a recursive delete must not pass for having been ended by it.
+func (c *Client) locate(ctx context.Context, isWanted func(leasedFile) bool) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	// A lease on a shard that is down must leave time for the delete.
+	deadline, _ := ctx.Deadline()
+	ctx, cancelHalf := context.WithTimeout(ctx, time.Until(deadline)/2)
+	defer cancelHalf()
+	var renewals sync.WaitGroup
+	unanswered := map[*Lease]bool{}
+	c.leased.mu.Lock()
+	for l := range c.leased.leases {
+		if l.Token != 0 && isWanted(l.file) {
+			unanswered[l] = true
+			renewals.Go(func() {
+				if l.renewOrLose(); l.held.Err() != nil {
+					c.leased.forget(l)
+				}
+				l.locked(func() { delete(unanswered, l) })
+			})
+		}
+	}
+	c.leased.mu.Unlock()
+	awaitRenewals(ctx, &renewals)
+	c.leased.mu.Lock()
+	defer c.leased.mu.Unlock()
+	for l := range unanswered {
+		l.file.hasStrayed = true
+	}
 }
 
 // beginAgain prepares another write, if one of these leases may have been in the way of the last.
@@ -95,9 +137,9 @@ func (all *leased) beginAgain(c *change, err error) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for l := range all.leases {
-		lacksIt := func(q *pb.DeleteRequest) bool { return !slices.Contains(q.LeaseTokens, l.Token) }
+		lacksIt := func(q *pb.DeleteRequest) bool { return l.file.mayBeBelow(q) && !slices.Contains(q.LeaseTokens, l.Token) }
 		if slices.ContainsFunc(c.removedTrees, lacksIt) {
-			c.distrustsPaths, c.removing, c.moving = true, nil, nil
+			c.removing, c.moving = nil, nil
 			for _, q := range c.removedTrees {
 				q.LeaseTokens = nil
 			}
@@ -165,9 +207,6 @@ type change struct {
 	removedTrees  []*pb.DeleteRequest
 	moves         []move
 
-	// distrustsPaths is set once the service has found a lease below a tree that the paths did not show there.
-	distrustsPaths bool
-
 	removing []*Lease
 	moving   []movingLease
 }
@@ -210,7 +249,7 @@ func (c *change) withRename(q *pb.RenameRequest) *change {
 
 func (c *change) consider(l *Lease) {
 	f := &l.file
-	if c.distrustsPaths || slices.Contains(c.removedTokens, l.Token) || slices.ContainsFunc(c.removedTrees, f.mayBeBelow) {
+	if slices.Contains(c.removedTokens, l.Token) || slices.ContainsFunc(c.removedTrees, f.mayBeBelow) {
 		f.removals++
 		c.removing = append(c.removing, l)
 	}
@@ -228,7 +267,7 @@ func (c *change) consider(l *Lease) {
 func (c *change) addLeaseTokens() {
 	for _, q := range c.removedTrees {
 		for _, l := range c.removing {
-			if l.Token != 0 && (c.distrustsPaths || l.file.mayBeBelow(q)) {
+			if l.Token != 0 && l.file.mayBeBelow(q) {
 				q.LeaseTokens = append(q.LeaseTokens, l.Token)
 			}
 		}

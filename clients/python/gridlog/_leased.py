@@ -19,8 +19,8 @@ from .v1 import namespace_pb2 as pb
 
 # What a renewal or a release gets if the leased file is not at its path.
 NOT_THERE = (errors.NotFound, errors.NotADirectory, errors.IsADirectory, errors.LeaseLost)
-# A recursive delete that a lease has stopped goes again with all of its client's tokens. One that is
-# being granted may arrive only after the first repeat.
+# A recursive delete that a lease has stopped goes again if it lacked one of its client's tokens. One
+# that is being granted may arrive only after the first repeat.
 MOST_REPEATS = 3
 
 
@@ -82,12 +82,20 @@ class LeasedFile:
 
     async def clear_doubt(self, write: Send) -> None:
         """Asks the service whether a recursive delete has taken the file."""
-        if self.token and self.is_in_doubt() and not self.released.is_set():
-            try:
+        if self.token and self.is_in_doubt():
+            await self.renew_or_lose(write)
+
+    async def renew_or_lose(self, write: Send) -> bool:
+        """Returns whether the lease may still be alive."""
+        try:
+            if not self.released.is_set():
                 await self.renew(write)
-            except NOT_THERE:
-                self.is_removed = True
+        except NOT_THERE:
+            if not self.released.is_set():
+                self.is_removed |= self.is_in_doubt()
                 self.lost.set()
+            return False
+        return True
 
     async def reach(self, write: Send, method: str, kind: type) -> None:
         """Makes a write with the token at the file's likely path, or else wherever it is."""
@@ -130,13 +138,11 @@ class Change:
                 self.moves.append(Move(rename.to, rename.path, rename.to_token))
             elif rename.to_token:
                 self.removed_tokens.append(rename.to_token)
-        # Set once the service has found a lease below a tree that the paths did not show there.
-        self.distrusts_paths = False
         self.removing: list[LeasedFile] = []
         self.moving: list[tuple[LeasedFile, Move]] = []
 
     def consider(self, file: LeasedFile) -> None:
-        if file.token in self.removed_tokens or self._deletes_above(file):
+        if file.token in self.removed_tokens or self.deletes_above(file):
             file.removals += 1
             self.removing.append(file)
         for move in self.moves:
@@ -149,23 +155,21 @@ class Change:
     def add_lease_tokens(self) -> None:
         """Lets each recursive delete end the leases that will be told of its outcome."""
         for file in (it for it in self.removing if it.token):
-            for delete in self._deletes_above(file):
+            for delete in self.deletes_above(file):
                 delete.lease_tokens.append(file.token)
 
+    def lacks_token_of(self, file: LeasedFile) -> bool:
+        return any(file.token not in it.lease_tokens for it in self.deletes_above(file))
+
     def begin_again(self) -> None:
-        self.distrusts_paths, self.removing, self.moving = True, [], []
+        self.removing, self.moving = [], []
         for delete in self.removed_trees:
             delete.ClearField("lease_tokens")
 
-    def _deletes_above(self, file: LeasedFile) -> list[pb.DeleteRequest]:
-        if self.distrusts_paths or file.has_strayed or file.moves > 0:
+    def deletes_above(self, file: LeasedFile) -> list[pb.DeleteRequest]:
+        if file.has_strayed or file.moves > 0:
             return self.removed_trees
-        # Without `break_leases`, the service refuses to end a lease that this misses.
-        return [
-            it
-            for it in self.removed_trees
-            if it.break_leases or file.path.startswith(f"{it.path}/")
-        ]
+        return [it for it in self.removed_trees if file.path.startswith(f"{it.path}/")]
 
     def end(self, failure: BaseException | None) -> None:
         is_in_doubt = failure is not None and not isinstance(failure, errors.NoEffect)
@@ -215,18 +219,39 @@ class LeasedFiles:
 
     async def make(self, change: Change, send: Callable[[], Awaitable[Any]], write: Send) -> Any:
         """`send` makes the change's write. It goes again if one of these leases may be in its way."""
+        # The service refuses to end a lease that the paths miss, unless it is to break leases.
+        knows_all = any(it.break_leases for it in change.removed_trees)
+        if change.removed_trees:
+            await self._locate(lambda file: knows_all or change.deletes_above(file), write)
         for _ in range(MOST_REPEATS):
             try:
                 async with self._changing(change, write):
                     return await send()
             except errors.LeaseHeld:
+                if change.removed_trees and not knows_all:
+                    await self._locate(lambda _: True, write)
+                    knows_all = True
                 with self._lock:
-                    tokens = {file.token for file in self._files}
-                if all(tokens <= set(it.lease_tokens) for it in change.removed_trees):
-                    raise
+                    if not any(map(change.lacks_token_of, self._files)):
+                        raise
             change.begin_again()
         async with self._changing(change, write):
             return await send()
+
+    async def _locate(self, is_wanted: Callable[[LeasedFile], object], write: Send) -> None:
+        """Renews leases, which shows whether each is still alive and at its path.
+
+        One that has ended before a recursive delete must not pass for having been ended by it.
+        """
+        with self._lock:
+            files = [it for it in self._files if it.token and is_wanted(it)]
+        with contextlib.suppress(errors.Error):
+            while files:
+                if not await files[-1].renew_or_lose(write):
+                    self.forget(files[-1])
+                files.pop()
+        for file in files:
+            file.has_strayed = True
 
     @contextlib.asynccontextmanager
     async def _changing(self, change: Change, write: Send) -> AsyncIterator[None]:

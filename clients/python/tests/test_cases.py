@@ -52,6 +52,8 @@ class Player:
                 self.lease.release()
             case ["delete_all", path]:
                 files.delete(path, recursive=True)
+            case ["break_all", path]:
+                files.delete(path, recursive=True, break_leases=True)
             case ["set_trash", volume, seconds]:
                 files.set_trash(volume, int(seconds))
             case ["stop_collecting", volume]:

@@ -1,6 +1,6 @@
 """The holder of a removed batcher's key listens at its address. A client that knows of the removal must end the handshake.
 
-The client then loses its other nodes, and asks every address of its file. A tenant's `status` must likewise show its key
+The client then loses its other nodes, and asks that address, which is among its seeds. A tenant's `status` must likewise show its key
 to no sidecar over TCP. With CONTROL=1 the batcher is not removed and the administrator asks, so both handshakes must succeed.
 """
 
@@ -8,6 +8,7 @@ import contextlib
 import socket
 import ssl
 import threading
+from pathlib import Path
 
 from harness.case import CONTROL, main, need, within
 from harness.cluster import NodeByNode
@@ -38,6 +39,8 @@ def scenario():
         tenant(cluster, "acme")
         if not CONTROL:
             cluster.run("member", "remove", "batcher-1", "--force")
+        text = Path(cluster.config).read_text()
+        Path(cluster.config).write_text(f'seeds = ["{cluster.members["batcher-1"]["address"]}"]\n{text}')
         client = cluster.client("--as", "acme", timeout=2)
         for number in range(500):
             client.must("create", path=f"/acme/{number}")
