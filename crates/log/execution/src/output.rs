@@ -4,7 +4,7 @@
 use std::mem::take;
 
 use foldhash::fast::RandomState;
-use gridlog_machine::Locks;
+use gridlog_machine::{Locks, MAX_ANSWER_BYTES};
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::Replies;
@@ -132,6 +132,8 @@ impl Output {
     #[inline]
     pub(crate) fn answer(&mut self, to: ReplyTo, outcome: Result<&[u8], Refusal>) {
         match outcome {
+            // It would break the link that carried it. Any refusal would say that the write has not run.
+            Ok(result) if result.len() > MAX_ANSWER_BYTES => {}
             Ok(result) => self.respond(to, &Response::Result { tag: to.tag, result }),
             Err(why) => self.respond(to, &Response::Refused { tag: to.tag, why }),
         }
@@ -145,6 +147,10 @@ impl Output {
         work: Cost,
         answer: &[u8],
     ) {
+        if answer.len() > MAX_ANSWER_BYTES {
+            self.accounts.charge(account, work + answer.len() as Cost, 0);
+            return self.refuse_query(query, Refusal::Invalid);
+        }
         self.requests.count_read::<S>(query.principal, query.bytes, answer);
         self.sampler.on_query(query.partition, query.bytes, work + answer.len() as Cost);
         self.accounts.charge(account, work, RESPONSE_OVERHEAD_BYTES + answer.len());
@@ -160,6 +166,10 @@ impl Output {
         (log, position, index): (Option<LogId>, Position, u16),
         part: &[u8],
     ) {
+        if part.len() > MAX_ANSWER_BYTES {
+            self.accounts.charge(account, work + part.len() as Cost, RESPONSE_OVERHEAD_BYTES);
+            return self.answer(to, Err(Refusal::Invalid));
+        }
         self.accounts.charge(account, work, RESPONSE_OVERHEAD_BYTES + part.len());
         self.respond(to, &Response::Part { tag: to.tag, log, position, index, part });
     }
@@ -241,7 +251,10 @@ impl Sink<'_> {
         arrival: &Arrival,
         outcome: Result<&[u8], Refusal>,
     ) -> Option<(AccountId, usize)> {
-        let bytes = outcome.map(<[u8]>::len).ok().filter(|&bytes| bytes >= LONG_RESULT_BYTES)?;
+        let bytes = outcome
+            .map(<[u8]>::len)
+            .ok()
+            .filter(|it| (LONG_RESULT_BYTES..=MAX_ANSWER_BYTES).contains(it))?;
         let channel = Channel { principal: arrival.tenant, unbatcher: arrival.reply_to.unbatcher };
         Some((self.out.accounts.open(channel), bytes))
     }
@@ -272,5 +285,39 @@ impl Sink<'_> {
     /// The same sink, or one that sends no replies and submits nothing.
     pub fn muted_unless(&mut self, is_heard: bool) -> Sink<'_> {
         Sink { me: self.me.filter(|_| is_heard), out: self.out, scratch: self.scratch }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
+    use gridlog_protocol::{PartitionId, Principal, Tag};
+
+    use super::*;
+
+    #[test]
+    fn an_answer_that_no_link_could_carry_is_not_sent() {
+        let reply_to = ReplyTo { unbatcher: NodeId(1), conn: ConnId(2), tag: Tag(3) };
+        let query =
+            Query { partition: PartitionId(1), principal: Principal(4), reply_to, bytes: &[] };
+        let sent_for = |length| {
+            let (mut out, answer) = (Output::default(), vec![0; length]);
+            let account = out.accounts.open(query.channel());
+            out.answer(reply_to, Ok(&answer[..MESSAGE_BYTES - 10]));
+            out.answer(reply_to, Ok(&answer));
+            out.answer_query::<gridlog_kv::Store>(&query, account, 0, &answer);
+            out.answer_part(reply_to, account, 0, (None, Position(5), 0), &answer);
+            let mut sent = Vec::new();
+            for (_, replies) in out.take_replies() {
+                assert!(codec::encode(&replies).len() < MAX_MESSAGE_BYTES);
+                sent.extend(codec::decode_each(&replies.bytes).map(|it| match it.unwrap() {
+                    Response::Refused { why, .. } => Err(why),
+                    _ => Ok(()),
+                }));
+            }
+            sent.split_off(1)
+        };
+        assert_eq!(sent_for(MAX_ANSWER_BYTES), [Ok(()); 3]);
+        assert_eq!(sent_for(MAX_ANSWER_BYTES + 1), [Err(Refusal::Invalid); 2]);
     }
 }

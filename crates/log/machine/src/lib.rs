@@ -30,7 +30,7 @@ pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
 pub use moment::{Growth, Moment};
 pub use parts::Participant;
 pub use route::{MAX_PARTICIPANTS, Participants, Route};
-pub use state_machine::{MAX_COMMAND_BYTES, Reading, StateMachine};
+pub use state_machine::{MAX_ANSWER_BYTES, MAX_COMMAND_BYTES, Reading, StateMachine};
 pub use transaction::{
     Actions, MAX_LATER_VOTES, MAX_VOTE_BYTES, Message, Payload, Tally, Transaction, Vote, Voting,
 };

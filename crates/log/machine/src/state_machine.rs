@@ -8,6 +8,9 @@ use crate::{Moment, PartitionId};
 
 /// The largest command or query that the log accepts.
 pub const MAX_COMMAND_BYTES: usize = 256 << 10;
+/// The longest answer or result that reaches a client. A query with a longer one is refused as invalid.
+/// A command has run by then, so its outcome stays unknown to its client.
+pub const MAX_ANSWER_BYTES: usize = 15 << 20;
 
 impl PartitionId {
     /// Hashes a key to a partition. It never gives partition 0, which a service may keep for a

@@ -34,6 +34,8 @@ pub enum Flaw {
     SharedClone,
     #[error("the machine panicked, which would stop every replica at every start: {0}")]
     Panic(String),
+    #[error("an answer or a result has {0} bytes, which is more than a client can be sent")]
+    LongAnswer(usize),
     #[error("the digest of an empty partition must be zero")]
     EmptyDigest,
     #[error("a command changed the answer to a query, but not the digest")]

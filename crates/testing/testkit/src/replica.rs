@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use gridlog_machine::{PartitionId, Reading, Route, StateMachine, transact_without_log};
+use gridlog_machine::{
+    MAX_ANSWER_BYTES, PartitionId, Reading, Route, StateMachine, transact_without_log,
+};
 
 use crate::log::{Entry, shown};
 use crate::{Flaw, Request};
@@ -60,6 +62,9 @@ impl<S: StateMachine> Replica<S> {
                 transact_without_log(&mut self.partitions, *at, route.partitions(), command)
             }
         };
+        if let Some(long) = result.as_ref().filter(|it| it.len() > MAX_ANSWER_BYTES) {
+            return Err(Flaw::LongAnswer(long.len()));
+        }
         let digests = request.partitions().iter().map(|&id| self.partition(id).digest()).collect();
         Ok(Outcome { result, digests })
     }

@@ -21,6 +21,7 @@ const SHARES_WITH_CLONES: u8 = 6;
 const TRUSTS_ITS_INPUT: u8 = 7;
 const IGNORES_THE_LIMIT: u8 = 8;
 const HASHES_ONLY_KEYS: u8 = 9;
+const SAYS_TOO_MUCH: u8 = 10;
 
 /// Maps a byte to a byte, and answers each write with the number of writes so far.
 #[derive(Clone, Default)]
@@ -49,6 +50,7 @@ impl<const BUG: u8> StateMachine for Table<BUG> {
         match BUG {
             USES_HASH_ORDER => result.extend(HashSet::<&u8>::from_iter(self.entries.keys())),
             READS_THE_CLOCK => codec::append(&SystemTime::now(), result),
+            SAYS_TOO_MUCH => result.resize(16 << 20, 0),
             SHARES_WITH_CLONES => _ = self.shared.fetch_add(1, Relaxed),
             _ => {}
         }
@@ -133,6 +135,7 @@ fn a_machine_that_breaks_a_rule_of_its_own_is_caught() {
     assert_eq!(flaw_of::<TRUSTS_ITS_INPUT>(), Flaw::Panic("bad length".into()));
     assert!(matches!(flaw_of::<IGNORES_THE_LIMIT>(), Flaw::GrewWhileStopped(..)));
     assert_eq!(flaw_of::<HASHES_ONLY_KEYS>(), Flaw::BlindDigest);
+    assert_eq!(flaw_of::<SAYS_TOO_MUCH>(), Flaw::LongAnswer(16 << 20));
 }
 
 #[test]
