@@ -1,6 +1,7 @@
 //! Verifies a backup, replays each of its shards, and distributes their partitions to the replicas
 //! of a new cluster.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -43,6 +44,8 @@ pub struct Replayed {
     pub disputed: Disputed,
     /// The backup has no ID above this. An uneven one has no such bound.
     pub last_position: Option<Position>,
+    /// The commands below that which were undecided, with their widths. It has none of their IDs either.
+    pub undecided: BTreeMap<Position, u32>,
 }
 
 /// Says which format a part should have.
@@ -188,7 +191,7 @@ impl Replay<'_> {
                 .for_each(|it| it.apply(snapshot.partition(), snapshot.machine_mut()));
             snapshot
         };
-        let mut unfinished = Unfinished::default();
+        let (mut unfinished, mut undecided) = (Unfinished::default(), BTreeMap::new());
         for copy in &manifest.shards {
             let files = scratch.folder(&copy.shard.to_string())?;
             let source_shard = load::<S, F>(self, copy, files.clone()).await?;
@@ -199,6 +202,7 @@ impl Replay<'_> {
             let snapshots =
                 source_shard.snapshots(owners).ok_or_else(lacking)?.map(&mut reconciled);
             let snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
+            undecided.extend(snapshots.iter().flat_map(Snapshot::undecided));
             // Each partition is then freed by the thread that writes it.
             drop(source_shard);
             // The old shard's files go first, to make room for the staged ones.
@@ -217,7 +221,7 @@ impl Replay<'_> {
         let last_position = manifest.uneven.is_none().then(|| global.last_position());
         recipients.finish(global, manifest.slot)?;
         let disputed = repairs.map(Repairs::into_report).unwrap_or_default();
-        Ok(Replayed { disputed, last_position })
+        Ok(Replayed { disputed, last_position, undecided })
     }
 
     /// Replays an uneven backup once beforehand, to compare its shards. Gives `None` for any other.

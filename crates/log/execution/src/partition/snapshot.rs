@@ -67,6 +67,12 @@ impl<S: StateMachine> Snapshot<S> {
         self.log = None;
     }
 
+    /// The first position and the width of each command that [`abort_undecided`](Self::abort_undecided) ends.
+    pub fn undecided(&self) -> impl Iterator<Item = (Position, u32)> {
+        let queued = self.partition.ledger.queue.iter().flat_map(|queue| queue.iter());
+        queued.map(|it| (it.position(), it.arrival.at.width))
+    }
+
     /// Aborts the undecided transactions and drops the waiting writes, for a restore. It must be
     /// done to every partition, as of one slot. Messages that are outstanding will still be sent.
     pub fn abort_undecided(&mut self) {

@@ -264,6 +264,9 @@ impl Backup {
                 last.0 + 1,
                 first_new.0 - 1
             )?;
+            for (first, &width) in &replayed.undecided {
+                say!("so was any from {} to {}", first.0, first.0 + u64::from(width) - 1)?;
+            }
         }
         warn_of_disputes(replayed.disputed)
     }
