@@ -55,9 +55,16 @@ impl Sender {
         listed: NewEntry<'_>,
         extent: Extent,
     ) -> anyhow::Result<Option<Dropped>> {
-        match self.namespace.make(path, Kind::Directory, listed.fields()).await {
-            Ok(_) => self.created += 1,
-            Err(Error::Rejected(api::Error::Exists)) => {}
+        // Making one needs the shard of `/`, which may be down while the volume's own serves.
+        let outcome = match self.namespace.stat(path).await {
+            Err(Error::Rejected(_)) => {
+                let made = self.namespace.make(path, Kind::Directory, listed.fields()).await;
+                made.map(|_| self.created += 1)
+            }
+            found => found.map(drop),
+        };
+        match outcome {
+            Ok(()) | Err(Error::Rejected(api::Error::Exists)) => {}
             Err(error) => bail!("cannot make the volume {}: {error}", escape::word(path)),
         }
         if listed.mode.is_none() {
