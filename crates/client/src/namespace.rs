@@ -224,7 +224,7 @@ impl Namespace {
 
     fn operation(&self, op: Op<'_>, number: Option<CallerNumber>, deadline: Time) -> Operation {
         Operation::new(op, number, self.limits, deadline)
-            .within(self.client.granted().cloned())
+            .within(self.client.granted())
             .rerouting(self.client.retries_refusals())
     }
 

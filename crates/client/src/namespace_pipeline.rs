@@ -24,7 +24,7 @@ impl NamespacePipeline {
     pub fn new(cluster: &Cluster, options: Options) -> NamespacePipeline {
         let mut pipeline = cluster.pipeline(options);
         let mut router = Router::new(cluster.routes().clone(), &mut pipeline);
-        router.granted = cluster.granted();
+        router.cluster = Some(cluster.clone().into());
         NamespacePipeline { pipeline, router }
     }
 

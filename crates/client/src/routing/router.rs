@@ -14,7 +14,7 @@ use gridlog_protocol::{PartitionId, Route, Time, codec};
 use super::counts::Event;
 use super::destination::{self, Needs};
 use super::operation::{is_outcome, op_of};
-use super::{Granted, Operation, RouteCache, Step};
+use super::{Operation, RouteCache, Step};
 use crate::core::{Diverted, Layer, OnDone, Session};
 use crate::{Call, Failure, Full, Token};
 
@@ -37,8 +37,8 @@ pub struct Router {
     command: Vec<u8>,
     /// See [`Operation::rerouting`].
     reroutes: bool,
-    /// See [`Operation::within`].
-    pub(crate) granted: Granted,
+    /// Its certificate says [where an operation may search](Operation::within).
+    pub(crate) cluster: Option<Box<crate::Cluster>>,
 }
 
 /// The one partition to which the first attempt at `op` goes, if that is all there is to sending it.
@@ -79,7 +79,7 @@ impl Router {
         session.divert(|token, outcome| token > MAX_TOKEN || !outcome.map_or(true, is_outcome));
         let (operations, vacant, fresh, ready, paused, command) = Default::default();
         let reroutes = session.options().retry_refusals;
-        Router { cache, operations, vacant, fresh, ready, paused, command, reroutes, granted: None }
+        Router { cache, operations, vacant, fresh, ready, paused, command, reroutes, cluster: None }
     }
 
     /// The operations that are unfinished, whether or not they have a request in the session.
@@ -214,7 +214,8 @@ impl Router {
             self.operations.push(None);
             self.operations.len() - 1
         });
-        self.operations[index] = Some((token, operation.within(self.granted.clone())));
+        let granted = self.cluster.as_ref().and_then(|it| it.granted());
+        self.operations[index] = Some((token, operation.within(granted)));
         index
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{ClientId, LogFormat, MachineId, Participants, PartitionId, Route};
+use gridlog_transport::tls::Tls;
 use slab::Slab;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Sleep, sleep, timeout_at};
@@ -51,7 +52,9 @@ pub struct Client {
     retries_refusals: bool,
     /// The cluster's [`Routes`], for a service's library that is given only this client.
     routes: Arc<dyn Any + Send + Sync>,
+    /// If it is set, it counts in place of the volumes that `tls` has at the time.
     granted: Option<Arc<BTreeSet<String>>>,
+    tls: Option<Tls>,
 }
 
 type Reply = oneshot::Sender<Result<Vec<u8>, Failure>>;
@@ -83,7 +86,8 @@ impl Client {
             is_impatient: false,
             retries_refusals,
             routes,
-            granted: cluster.granted(),
+            granted: None,
+            tls: cluster.tls.clone(),
         };
         let pipeline = cluster.pipeline(options);
         let (received, taken, replies) = Default::default();
@@ -129,6 +133,7 @@ impl Client {
                 retries_refusals: false,
                 routes,
                 granted: None,
+                tls: None,
             },
             serving,
         )
@@ -153,8 +158,8 @@ impl Client {
     }
 
     /// See [`ClusterWith::granted`].
-    pub fn granted(&self) -> Option<&Arc<BTreeSet<String>>> {
-        self.granted.as_ref()
+    pub fn granted(&self) -> Option<Arc<BTreeSet<String>>> {
+        self.granted.clone().or_else(|| self.tls.as_ref()?.granted())
     }
 
     /// The state machine that its connections ask for.

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use futures_util::future::select_ok;
 use gridlog_cluster::{Config, ConfigError};
-use gridlog_protocol::access::Rights;
 use gridlog_protocol::{ClusterId, MachineId, NodeId, Principal, Settings};
 use gridlog_transport::local;
 use gridlog_transport::names::Names;
@@ -40,7 +39,7 @@ pub type Cluster = ClusterWith<()>;
 #[derive(Clone, Debug)]
 pub struct ClusterWith<R> {
     directory: Arc<Directory>,
-    tls: Option<Tls>,
+    pub(crate) tls: Option<Tls>,
     routes: R,
     /// The `seeds` in the file of an operator, who is told of those that have left.
     pub(crate) listed_seeds: Arc<[String]>,
@@ -138,8 +137,7 @@ impl<R: Routes> ClusterWith<R> {
 
     /// The only volumes that its certificate covers, unless that covers all.
     pub fn granted(&self) -> Option<Arc<BTreeSet<String>>> {
-        let rights = self.tls.as_ref()?.holder().into_credentials().rights;
-        if let Rights::Volumes(volumes) = rights { Some(volumes) } else { None }
+        self.tls.as_ref()?.granted()
     }
 
     /// Whether it is called over TLS.
@@ -186,13 +184,14 @@ impl<R: Routes> ClusterWith<R> {
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
         // Files that cannot be used leave the old certificate in place, which may yet be good.
         _ = tls.reload();
+        let grant_version = tls.grant_version();
         let known = self.directory.undoubted_membership();
         let config = known.map_or_else(|| tls.client_config(), |it| tls.client_config_under(it));
         let stream = TlsConnector::from(config).connect(Tls::server_name(), stream).await?;
         let nameless = || io::Error::other("the node's certificate does not name its holder");
         let node = Peer::of(stream.get_ref().1).ok_or_else(nameless)?;
         self.directory.note_callee(address, &node.holder().name);
-        Ok(Box::new(Revocable::new(stream, node, tls)))
+        Ok(Box::new(Revocable::new(stream, node, tls).begun_at(grant_version)))
     }
 
     pub(crate) async fn connect_to_sidecar(&self, node: NodeId) -> io::Result<Box<dyn Stream>> {

@@ -1,4 +1,5 @@
-//! A connection that fails once the certificate at its other end would no longer be accepted.
+//! A connection that fails once the certificate at its other end would no longer be accepted, or
+//! its own has been replaced by one with other volumes.
 
 use std::io;
 use std::pin::Pin;
@@ -17,6 +18,7 @@ pub struct Revocable<S> {
     stream: S,
     peer: Peer,
     tls: Tls,
+    grant_version: usize,
     /// The time at the last tick.
     now: SystemTime,
     /// Wakes the reader of a connection that can expire. An idle one thus ends before its next call.
@@ -27,7 +29,19 @@ impl<S: Unpin> Revocable<S> {
     pub fn new(stream: S, peer: Peer, tls: &Tls) -> Revocable<S> {
         let mut ticks = peer.expiry().map(|_| interval(EXPIRY_CHECK_PERIOD));
         ticks.iter_mut().for_each(|it| it.set_missed_tick_behavior(MissedTickBehavior::Skip));
-        Revocable { stream, peer, tls: tls.clone(), now: SystemTime::now(), ticks }
+        Revocable {
+            stream,
+            peer,
+            tls: tls.clone(),
+            grant_version: tls.grant_version(),
+            now: SystemTime::now(),
+            ticks,
+        }
+    }
+
+    /// For a caller, whose certificate may have been replaced during the handshake.
+    pub(crate) fn begun_at(self, grant_version: usize) -> Revocable<S> {
+        Revocable { grant_version, ..self }
     }
 
     #[inline]
@@ -35,6 +49,9 @@ impl<S: Unpin> Revocable<S> {
         self.peer.check(&self.tls, self.now).map_err(|error| {
             io::Error::other(format!("{} is no longer accepted: {error}", self.peer.holder().name))
         })?;
+        if self.grant_version != self.tls.grant_version() {
+            return Err(io::Error::other("this client's certificate has other volumes now"));
+        }
         Ok(Pin::new(&mut self.stream))
     }
 }

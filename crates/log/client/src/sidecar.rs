@@ -26,7 +26,7 @@ pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn 
     let Some(tls) = tls else { return Ok(Box::new(stream)) };
     // Files that cannot be used leave the old certificate in place, which may yet be good.
     _ = tls.reload();
-    let config = tls.local_client_config();
+    let (grant_version, config) = (tls.grant_version(), tls.local_client_config());
     let connector = TlsConnector::from(config.clone());
     let mut stream = connector.connect(Tls::server_name(), stream).await?;
 
@@ -42,8 +42,8 @@ pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn 
     stream.flush().await?;
     let drops_tls = stream.read_u8().await? == Verdict::DropTls as u8;
     Ok(match drops_tls {
-        true => Box::new(Revocable::new(stream.into_inner().0, peer, tls)),
-        false => Box::new(Revocable::new(stream, peer, tls)),
+        true => Box::new(Revocable::new(stream.into_inner().0, peer, tls).begun_at(grant_version)),
+        false => Box::new(Revocable::new(stream, peer, tls).begun_at(grant_version)),
     })
 }
 

@@ -39,7 +39,7 @@ def scenario():
         tenant(cluster, "acme")
         if not CONTROL:
             cluster.run("member", "remove", "batcher-1", "--force")
-        text = Path(cluster.config).read_text()
+        text = Path(cluster.config).read_text().replace("\nseeds =", "\n# seeds =")
         Path(cluster.config).write_text(f'seeds = ["{cluster.members["batcher-1"]["address"]}"]\n{text}')
         client = cluster.client("--as", "acme", timeout=2)
         for number in range(500):

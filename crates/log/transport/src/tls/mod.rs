@@ -12,6 +12,7 @@ mod peer;
 mod revocation;
 mod signer;
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -124,11 +125,14 @@ struct Shared {
     is_followed: Mutex<bool>,
     /// How often the authorities or the grants in `loaded` have changed.
     verifier_changes: AtomicUsize,
+    /// Likewise for the volumes in the holder's own certificate.
+    own_grant_changes: AtomicUsize,
 }
 
 struct Loaded {
     pems: [Vec<u8>; 2],
     holder: Holder,
+    granted: Option<Arc<BTreeSet<String>>>,
     expiry: SystemTime,
     authority_expiry: Option<SystemTime>,
     authorities: Arc<RootCertStore>,
@@ -144,8 +148,16 @@ impl Tls {
         let (revoked, callers) = (Arc::<Revoked>::default(), Arc::default());
         let pems = [files.read_authorities(&revoked)?, read(&files.identity)?];
         let loaded = Mutex::new(Loaded::new(&files, pems, SystemTime::now(), &revoked, &callers)?);
-        let (is_followed, verifier_changes) = Default::default();
-        Ok(Tls(Arc::new(Shared { files, loaded, revoked, callers, is_followed, verifier_changes })))
+        let (is_followed, verifier_changes, own_grant_changes) = Default::default();
+        Ok(Tls(Arc::new(Shared {
+            files,
+            loaded,
+            revoked,
+            callers,
+            is_followed,
+            verifier_changes,
+            own_grant_changes,
+        })))
     }
 
     /// Takes up the files if they have changed, and says whether they had.
@@ -178,6 +190,9 @@ impl Tls {
         let mut loaded = self.loaded();
         let is_same = loaded.authorities.roots == renewed.authorities.roots
             && loaded.grants == renewed.grants;
+        self.0
+            .own_grant_changes
+            .fetch_add(usize::from(loaded.holder != renewed.holder), Ordering::Release);
         *loaded = renewed;
         self.0.verifier_changes.fetch_add(usize::from(!is_same), Ordering::Release);
         Ok(true)
@@ -216,6 +231,17 @@ impl Tls {
 
     pub fn holder(&self) -> Holder {
         self.loaded().holder.clone()
+    }
+
+    /// The only volumes that the certificate in use covers, unless it covers all.
+    pub fn granted(&self) -> Option<Arc<BTreeSet<String>>> {
+        self.loaded().granted.clone()
+    }
+
+    /// Changes with [`granted`](Self::granted). A connection keeps the rights of its handshake.
+    #[inline]
+    pub fn grant_version(&self) -> usize {
+        self.0.own_grant_changes.load(Ordering::Acquire)
     }
 
     /// Whoever keeps a connection open must [check](Peer::check) it again when this changes.
@@ -333,7 +359,12 @@ impl Loaded {
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();
         let (client, server) = (Arc::new(client), Arc::new(server));
+        let granted = match &holder.kind {
+            Kind::Client(Grant::Only(volumes)) => Some(Arc::new(volumes.clone())),
+            _ => None,
+        };
         Ok(Loaded {
+            granted,
             pems,
             holder,
             expiry,
