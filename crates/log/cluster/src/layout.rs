@@ -196,8 +196,10 @@ impl Layout {
             replicas.is_none_or(|it| it == copies) && layout.write_quorum() == count(*write_quorum);
         let copies_to_trim = original.copies.map(count).filter(|&it| is_alike && it <= copies);
         let servers = |role| original.servers_with_role(role);
-        let apart =
-            servers(Role::Unbatcher).filter(|&node| !original.has_role(node, Role::Batcher));
+        // A layout has all its unbatchers apart from the batchers, or none.
+        let are_apart =
+            servers(Role::Unbatcher).any(|node| !original.has_role(node, Role::Batcher));
+        let apart = servers(Role::Unbatcher).filter(|_| are_apart);
         Layout {
             batchers: batchers.or(Some(count(servers(Role::Batcher).count()))),
             leaders: leaders.or(Some(count(servers(Role::Leader).count()))),
