@@ -13,7 +13,7 @@ use gridlog_protocol::{Effect, LogFormat, Member, Membership, Stage, Time};
 use gridlog_replica::Threaded;
 use gridlog_storage::{Location, VoteLogError};
 use gridlog_transport::Endpoint;
-use gridlog_transport::tls::Tls;
+use gridlog_transport::tls::{Tls, TlsError};
 
 use crate::NodeError;
 use crate::cache::Cache;
@@ -80,7 +80,7 @@ impl EventLoop {
             stopwatch.on_woken(wake, now, &mut self.edge.host.cx);
             self.tick_if_due(now);
             let has_more_news = self.read_inbox(now)?;
-            self.pass_on_revocations(&mut revoked_count);
+            self.pass_on_revocations(&mut revoked_count)?;
             self.endpoint.receive(&mut self.edge);
             self.act_on_pulses()?;
             self.check_introductions();
@@ -158,13 +158,18 @@ impl EventLoop {
         }
     }
 
-    /// `told` is how many revoked names the host knows of.
-    fn pass_on_revocations(&mut self, told: &mut usize) {
-        let Some(revoked) = self.edge.tls.as_ref().map(Tls::revoked) else { return };
+    /// `told` is how many revoked names the host knows of. A node ends if its own is among them, since no
+    /// peer could tell it of its removal.
+    fn pass_on_revocations(&mut self, told: &mut usize) -> Result<(), NodeError> {
+        let Some(revoked) = self.edge.tls.as_ref().map(Tls::revoked) else { return Ok(()) };
         let count = revoked.count();
         if std::mem::replace(told, count) != count {
+            if revoked.contains(&self.member.name) && self.phase == Phase::Serving {
+                return Err(TlsError::Revoked(self.member.name.clone()).into());
+            }
             self.edge.host.on_revoked(revoked.tenants());
         }
+        Ok(())
     }
 
     /// Says whether there may be more.
