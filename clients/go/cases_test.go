@@ -99,6 +99,8 @@ func (p *player) play(ctx context.Context, files *gridlog.Client, words []string
 		err = files.SetTrash(ctx, words[1], seconds)
 	case "stop_collecting":
 		err = files.StopCollecting(ctx, words[1])
+	case "abandon_collecting":
+		err = files.AbandonCollecting(ctx, words[1])
 	default:
 		return "no such step"
 	}

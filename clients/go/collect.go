@@ -24,7 +24,7 @@ func (c *Client) StopCollecting(ctx context.Context, volume string) error {
 
 // AbandonCollecting ends it even then, and forgets those files. Their contents stay in the store.
 func (c *Client) AbandonCollecting(ctx context.Context, volume string) error {
-	q := &pb.CollectSetRequest{Path: volume, Force: true}
+	q := &pb.CollectSetRequest{Path: volume, On: new(false), Force: true}
 	_, err := write(ctx, c, pb.NamespaceClient.CollectSet, q, &q.Identity)
 	return err
 }

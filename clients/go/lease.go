@@ -44,7 +44,11 @@ func (c *Client) AcquireIf(ctx context.Context, path string, id uint64, ttl time
 	c.leased.add(l)
 	context.AfterFunc(l.held, func() {
 		l.expiry.Stop()
-		c.leased.forget(l)
+		if file, until := l.state(); file.mayLinger {
+			time.AfterFunc(time.Until(until), func() { c.leased.forget(l) })
+		} else {
+			c.leased.forget(l)
+		}
 	})
 	q := &pb.LeaseAcquireRequest{Path: path, IfId: given(id), TtlMs: uint64(ttl.Milliseconds())}
 	answer, err := write(ctx, c, pb.NamespaceClient.LeaseAcquire, q, &q.Identity)

@@ -40,6 +40,8 @@ type leasedFile struct {
 	// These count the recursive deletes that may have removed it, and those that a renewal has ruled out.
 	doubts, clearedDoubts int
 	isRemoved             bool
+	// mayLinger is set if a removal is in doubt. The lease is lost, but another attempt may need its token.
+	mayLinger bool
 }
 
 func (f leasedFile) isInDoubt() bool { return f.clearedDoubts < f.doubts }
@@ -110,7 +112,7 @@ func (c *Client) locate(ctx context.Context, isWanted func(leasedFile) bool) {
 	unanswered := map[*Lease]bool{}
 	c.leased.mu.Lock()
 	for l := range c.leased.leases {
-		if l.Token != 0 && isWanted(l.file) {
+		if l.Token != 0 && !l.file.mayLinger && isWanted(l.file) {
 			unanswered[l] = true
 			renewals.Go(func() {
 				if l.renewOrLose(); l.held.Err() != nil {
@@ -137,7 +139,9 @@ func (all *leased) beginAgain(c *change, err error) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for l := range all.leases {
-		lacksIt := func(q *pb.DeleteRequest) bool { return l.file.mayBeBelow(q) && !slices.Contains(q.LeaseTokens, l.Token) }
+		lacksIt := func(q *pb.DeleteRequest) bool {
+			return l.file.mayBeBelow(q) && !slices.Contains(q.LeaseTokens, l.Token)
+		}
 		if slices.ContainsFunc(c.removedTrees, lacksIt) {
 			c.removing, c.moving = nil, nil
 			for _, q := range c.removedTrees {
@@ -191,6 +195,7 @@ func (all *leased) end(c *change, err error) {
 		switch {
 		case MayHaveHappened(err):
 			// The write may yet run, so no renewal can rule it out.
+			l.file.mayLinger = true
 			l.lose("this client may have deleted or replaced its file")
 		case err == nil && slices.Contains(c.removedTokens, l.Token):
 			l.file.isRemoved = true

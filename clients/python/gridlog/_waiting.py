@@ -66,6 +66,17 @@ def blocking(
     return method
 
 
+def on_own_thread(
+    work: Callable[Arguments, Result], *args: Arguments.args, **options: Arguments.kwargs
+) -> asyncio.Future[Result]:
+    """In a pool it could wait behind calls that are waiting for a dead shard."""
+    thread = ThreadPoolExecutor(1)
+    try:
+        return asyncio.wrap_future(thread.submit(work, *args, **options))
+    finally:
+        thread.shutdown(wait=False)
+
+
 class Blocking:
     async def attempt(
         self, gateway: "Gateway", method: str, request: Message, deadline: float

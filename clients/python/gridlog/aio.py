@@ -10,6 +10,7 @@ from . import errors
 from ._operations import Operations, require_finished
 from ._snapshots import with_snapshots
 from ._tls import Tls
+from ._waiting import on_own_thread
 from .client import Client
 from .lease import Lease
 from .stream import AsyncStream, list_streams
@@ -35,7 +36,7 @@ class AsyncClient(Operations):
         self.blocking = it = Client(gateways, tls=tls, timeout=timeout, cluster=cluster)
         super().__init__(it._read_in_loop, it._write_in_loop, it._leased)
         # The calls of `lease` whose threads are still at work, perhaps after a cancellation.
-        self._taking: set[asyncio.Task[Lease]] = set()
+        self._taking: set[asyncio.Future[Lease]] = set()
 
     async def close(self) -> None:
         await asyncio.to_thread(self.blocking.close)
@@ -97,7 +98,10 @@ class AsyncClient(Operations):
 
     async def lease(self, path: str, ttl: float, *, if_id: int | None = None) -> Lease:
         """As `Client.lease`. To release it without blocking, use `async with await files.lease()`."""
-        taking = asyncio.create_task(asyncio.to_thread(self.blocking.lease, path, ttl, if_id=if_id))
+        try:
+            taking = on_own_thread(self.blocking.lease, path, ttl, if_id=if_id)
+        except RuntimeError as error:
+            raise errors.Unavailable(f"a lease needs a thread: {error}") from error
         self._taking.add(taking)
         taking.add_done_callback(self._taking.discard)
         try:
@@ -107,7 +111,7 @@ class AsyncClient(Operations):
             raise
 
 
-def _let_run_out(taking: asyncio.Task[Lease]) -> None:
+def _let_run_out(taking: asyncio.Future[Lease]) -> None:
     """A lease that nobody has been given must not be renewed for ever."""
     if not taking.cancelled() and not taking.exception():
         taking.result()._file.released.set()

@@ -14,7 +14,7 @@ from ._leased import NOT_THERE, LeasedFiles
 from ._process import this_process
 from ._requests import Send, build
 from ._sessions import Sessions
-from ._waiting import finish
+from ._waiting import finish, on_own_thread
 from .v1 import namespace_pb2 as pb
 
 
@@ -125,9 +125,7 @@ class Lease:
         self, kind: object, raised: BaseException | None, traceback: object
     ) -> None:
         try:
-            leaving = asyncio.get_running_loop().run_in_executor(
-                None, self.__exit__, kind, raised, traceback
-            )
+            leaving = on_own_thread(self.__exit__, kind, raised, traceback)
         except RuntimeError:
             return self.__exit__(kind, raised, traceback)  # There is no thread to be had.
         # A cancellation must not leave the lease to be renewed for ever.
@@ -160,6 +158,9 @@ class Lease:
             except errors.Error:
                 if not file.released.is_set():
                     file.lost.set()
+        # A lease that a delete in doubt has lost may live on, and another attempt needs its token.
+        if not file.is_removed:
+            file.released.wait(min(file.lost.at - time.monotonic(), threading.TIMEOUT_MAX))
         self._leased.forget(file)
 
     def _time_to_renewal(self) -> float:

@@ -58,6 +58,8 @@ class Player:
                 files.set_trash(volume, int(seconds))
             case ["stop_collecting", volume]:
                 files.set_collection(volume, False)
+            case ["abandon_collecting", volume]:
+                files.set_collection(volume, False, force=True)
             case [method, *paths]:
                 getattr(files, method)(*paths)
 
