@@ -46,7 +46,9 @@ def scenario():
             alive |= {entry["id"] for entry in entries}
             after = {"after": entries[-1]["name"]}
     wrong = sorted(it for it in made if (it in alive) == any(it in undone for undone in ranges))
-    return bool(wrong), f"{len(ranges)} ranges were printed, and these files are alive inside or undone outside: {wrong}"
+    return bool(
+        wrong
+    ), f"{len(ranges)} ranges were printed, and these files are alive inside or undone outside: {wrong}"
 
 
 main(scenario)

@@ -1,6 +1,7 @@
 """A machine that was drained while it was down must be able to come back as a spare, with TLS too.
 
-Its nodes' keys are revoked, as the manual says. It boots, is added as a spare, and gets ca.pem with the new certificates.
+Its nodes' keys are revoked, as the manual says. It boots, is added as a spare, and gets ca.pem with the new
+certificates.
 
 CONTROL=1 revokes nothing.
 """

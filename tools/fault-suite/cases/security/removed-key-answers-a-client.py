@@ -1,7 +1,9 @@
-"""The holder of a removed batcher's key listens at its address. A client that knows of the removal must end the handshake.
+"""The holder of a removed batcher's key listens at its address. A client that knows of the removal must end the
+handshake.
 
-The client then loses its other nodes, and asks that address, which is among its seeds. A tenant's `status` must likewise show its key
-to no sidecar over TCP. With CONTROL=1 the batcher is not removed and the administrator asks, so both handshakes must succeed.
+The client then loses its other nodes, and asks that address, which is among its seeds. A tenant's `status` must
+likewise show its key to no sidecar over TCP. With CONTROL=1 the batcher is not removed and the administrator asks, so
+both handshakes must succeed.
 """
 
 import contextlib

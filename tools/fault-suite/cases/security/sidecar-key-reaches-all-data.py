@@ -2,7 +2,8 @@
 
 They are what an honest batcher would build: for acme's own session, also after two false introductions, and for the
 session of `shop`, which does use the sidecar. The files must still be there, while a delete of shop's own file runs.
-Once shop is revoked, that must end too. CONTROL=1 introduces acme with its true signature, and expects its delete to run.
+Once shop is revoked, that must end too. CONTROL=1 introduces acme with its true signature, and expects its delete to
+run.
 """
 
 import time

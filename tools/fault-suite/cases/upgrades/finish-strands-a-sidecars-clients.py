@@ -1,6 +1,7 @@
 """Clients of both releases use a sidecar through `upgrade finish`, and then through a restart of every server.
 
-No request may fail. Afterwards each must still use the sidecar, but for the old administrator, which cannot be introduced.
+No request may fail. Afterwards each must still use the sidecar, but for the old administrator, which cannot be
+introduced.
 """
 
 from harness.case import main, need, within
@@ -15,7 +16,9 @@ def scenario():
         cluster.start_all()
         clients = {}
         for name, program in CLIENTS.items():
-            rights = ["admin", name] if "admin" in name else ["client", name, f"--volume={name}-a", f"--volume={name}-b"]
+            rights = (
+                ["admin", name] if "admin" in name else ["client", name, f"--volume={name}-a", f"--volume={name}-b"]
+            )
             cluster.run("certs", *rights)
             clients[name] = Steady(cluster.client("--as", name, timeout=60, program=program), name)
         cluster.roll(NEW)
