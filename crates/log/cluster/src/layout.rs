@@ -195,7 +195,10 @@ impl Layout {
         let needs_no_more = layout.write_quorum() <= count(*write_quorum);
         let is_alike =
             replicas.is_none_or(|it| it == copies) && layout.write_quorum() == count(*write_quorum);
-        let copies_to_trim = original.copies.map(count).filter(|&it| is_alike && it <= copies);
+        let replicas = replicas.or(needs_no_more.then_some(copies));
+        // A low number was accepted for one layout only. A high one stays for as long as it fits.
+        let suits = |&it: &u16| (is_alike || it > layout.write_quorum()) && Some(it) <= replicas;
+        let copies_to_trim = original.copies.map(count).filter(suits);
         let servers = |role| original.servers_with_role(role);
         // A layout has all its unbatchers apart from the batchers, or none.
         let are_apart =
@@ -206,7 +209,7 @@ impl Layout {
             leaders: leaders.or(Some(count(servers(Role::Leader).count()))),
             proxies: proxies.or(Some(count(servers(Role::Proxy).count()))),
             shards: shards.or(Some(count(by_shard.len()))),
-            replicas: replicas.or(needs_no_more.then_some(copies)),
+            replicas,
             copies: self.copies.or(copies_to_trim),
             unbatchers: unbatchers.or(Some(count(apart.count()))),
             sidecars: sidecars.or(Some(count(original.with_role(Role::Sidecar).count()))),
