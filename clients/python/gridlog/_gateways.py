@@ -16,7 +16,7 @@ from grpc_health.v1 import health_pb2, health_pb2_grpc
 from . import errors
 from ._anchors import Anchors
 from ._process import Process, this_process
-from ._shared import SharedCall, SharedStream
+from ._shared import FOREVER, SharedCall, SharedStream
 from ._tls import GATEWAY_DNS_NAME, Roots, Tls, Trust
 from ._waiting import IMPORT_PROBING_PERIOD
 from .v1 import namespace_pb2, streams_pb2
@@ -342,7 +342,7 @@ class Gateway:
                     return self.conclude(link, stream, shared)
             if (timeout := deadline - time.monotonic()) <= 0:
                 raise errors.Unavailable("there was no time left to send it")
-            answer, call = self._ask(link, method, request, timeout)
+            answer, call = self._ask(link, method, request, min(timeout, FOREVER))
             self._disbelieve_if_revoked(link)
             self.refuse_stranger(call)
             headers = dict(call.initial_metadata())

@@ -49,6 +49,12 @@ def test_operations_answer_or_raise_typed_errors(files):
     assert [entry.name for entry in files.list("/acme/d")] == names
 
 
+def test_an_import_needs_no_timeout(files):
+    files.timeout = float("inf")
+    files.import_entries("/acme", [pb.NewEntry(directory="/acme", name="new", kind=pb.KIND_FILE)])
+    assert files.stat("/acme/new").kind == pb.KIND_FILE
+
+
 def test_a_guard_does_not_match_the_file_that_has_replaced_its_own(files):
     old, new = files.create(FILE), files.create("/acme/new")
     for guard in {"if_id": old}, {"if_version": old}, {"to_if_id": new}, {"to_if_version": new}:
