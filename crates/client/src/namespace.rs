@@ -8,9 +8,7 @@ use gridlog_metadata::api::{
     Guard, Kind, Op, Quota, Receipt, Redirect, Reply, StepAnswer, StepError, TrashPage, Txn,
 };
 use gridlog_protocol::wire::frontend::NO_FLOOR;
-use gridlog_protocol::{
-    LogFormat, MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec,
-};
+use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
 
 use crate::routing::{self, CallerNumber, Limits, Operation, RouteCache, Step};
 use crate::{Call, Client, Failure, Identity};
@@ -168,7 +166,7 @@ impl Namespace {
             }
             let (op, deadline) = (op.borrow(), now() + terms.timeout);
             let result = match self.sole_partition(*op, terms.number) {
-                _ if self.may_need_stand_in(*op) => {
+                _ if routing::may_need_stand_in(*op, || self.client.format()) => {
                     self.run(self.operation(*op, terms.number, deadline).with_stand_in(), &terms)
                         .await?
                 }
@@ -185,10 +183,6 @@ impl Namespace {
                 _ => Err(Error::Unreadable),
             }
         }
-    }
-
-    fn may_need_stand_in(&self, op: Op<'_>) -> bool {
-        op.steps().any(|step| step.needs_format_5()) && self.client.format() < Some(LogFormat::V5)
     }
 
     /// Where the first attempt goes, if that is all there is to sending it.

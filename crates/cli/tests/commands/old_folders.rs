@@ -12,6 +12,8 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use gridlog_client::api::{EndedLeases, Guard, Op};
+use gridlog_client::{Cluster, NamespacePipeline};
 use gridlog_cluster::{Config, Ports};
 use rustix::process::Signal;
 use serde_json::json;
@@ -211,7 +213,22 @@ fn folders_of_format_4_that_were_killed_in_a_transaction_open_and_serve() {
             compare(&shell, "folders.jsonl");
         }
         go_on_storing(&shell);
+        break_leases_in_a_pipeline(&shell);
     }
+}
+
+/// A program may take up that operation before the format has it.
+#[tokio::main(flavor = "current_thread")]
+async fn break_leases_in_a_pipeline(shell: &Shell) {
+    shell.run("mkdir /wide/tree");
+    let cluster = Cluster::load(shell.path("gridlog-data/cluster.toml")).unwrap();
+    let (mut pipeline, mut outcomes) = (NamespacePipeline::new(&cluster, Default::default()), 0);
+    let delete = Op::RemoveAll { path: "/wide/tree", guard: Guard::default(), is_permanent: false };
+    pipeline.submit(delete.ending_leases(EndedLeases::All), 0).unwrap();
+    while outcomes == 0 {
+        pipeline.drive(|_, _| outcomes += 1).await;
+    }
+    shell.fail("stat /wide/tree", "no such file");
 }
 
 #[test]

@@ -164,6 +164,11 @@ impl Session {
         self.requests.diverted.pop_front()
     }
 
+    /// The log's format, as far as this process has heard.
+    pub fn format(&self) -> Option<gridlog_protocol::LogFormat> {
+        Some(self.steering.scout.directory.membership()?.format)
+    }
+
     pub fn options(&self) -> &Options {
         &self.requests.options
     }
