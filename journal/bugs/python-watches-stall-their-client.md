@@ -11,6 +11,7 @@ With only the first two, the slowest `stat` beside 3,000 watches took 0.5 to 0.9
 
 **Options.** `grpc.aio` would need no threads. But its poller never leaves gRPC, so [a fork](child-of-a-watcher-aborts.md) could not be made safe.
 
-**Cost.** A bare gRPC stream took 0.2 ms of CPU for each heartbeat on a busy machine, and a gateway sends one a second. So one process cannot follow much more than 5,000 watches.
+**What remains.** A bare gRPC stream took 0.2 ms of CPU for each heartbeat on a busy machine, and a gateway sends one a second. So 3,000 watches take most of a core. Beside a compiler on the same three cores, 3 runs of 12 failed with that many, and one collapsed.
+Rarer heartbeats would need a new header, and would leave an idle watch with an older position when its gateway fails. One stream for many watches would end it.
 
-**Test.** The case of this name.
+**Test.** The case of this name, with the 1,500 watches that first showed it. Its variant with 3,000 stays an expected failure.
