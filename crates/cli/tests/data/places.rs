@@ -139,6 +139,22 @@ async fn a_cluster_that_descends_from_a_backup_of_release_0_1_cannot_know_its_pl
     site.refuses("restore --from copy --dir new", "places that this one does not know of");
 }
 
+#[tokio::test]
+#[should_panic(expected = "unknown-place-repeats-tokens")]
+async fn a_backup_that_most_replicas_never_heard_of_does_not_have_its_generation_repeated() {
+    let mut site = with_a_file().await;
+    wait_until_saved(&site).await;
+    for (nodes, place) in [(&["node-2"][..], "a"), (&["node-0", "node-1"], "b")] {
+        site.nodes.kill_all();
+        start_and_load(&mut site, nodes).await;
+        site.run(&format!("{} --to {place}/copy", from_only(&site, nodes)));
+    }
+    assert_eq!(restore(&site, "a/copy --generation 1"), 1);
+    let later = site.command("restore --from b/copy --dir new").output().unwrap();
+    let is_repeated = later.status.success() && generation_in(&site, "new") == 1;
+    assert!(!is_repeated, "unknown-place-repeats-tokens: two restores have generation 1");
+}
+
 /// These restores keep no notes, as if each were on a new machine.
 #[tokio::test]
 #[should_panic(expected = "rolled-back-records-repeat-tokens")]

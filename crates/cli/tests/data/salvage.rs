@@ -234,6 +234,36 @@ async fn a_write_that_has_just_been_acknowledged_is_waited_for() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "salvage-misses-replicas-that-were-added")]
+async fn the_old_folders_of_a_whole_shard_are_not_taken_for_their_successors() {
+    let mut site = Site::new(&Layout { replicas: Some(1), ..sharded(1) }).await;
+    site.nodes.config().save(site.dir.path().join("first.toml")).unwrap();
+    site.files.mkdir("/v").await.unwrap();
+    wait_until_saved(&site).await;
+    let first = site.replicas(0).remove(0);
+    site.nodes.kill(&first);
+    copy(&site.nodes.data_dir(&first), &site.dir.path().join("old"));
+    start_and_load(&mut site, &[&first]).await;
+    change(&mut site, &format!("member replace {first} --force")).await;
+    site.files.mkdir("/v/late").await.unwrap();
+    site.nodes.kill_all();
+
+    let old = site.command(&format!("--config first.toml node --name {first} --data old"));
+    let _old =
+        Process::spawn(old, fs::File::create(site.dir.path().join("old.log")).unwrap()).unwrap();
+    let backup = format!("--config first.toml {BACKUP}");
+    eventually("the old folder is found", || {
+        let outcome = site.command(&backup).output().unwrap();
+        assert!(
+            !outcome.status.success(),
+            "salvage-misses-replicas-that-were-added: it was copied"
+        );
+        String::from_utf8_lossy(&outcome.stderr).contains("does not know its successors")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_folder_is_not_taken_for_the_replicas_that_have_replaced_it() {
     let mut site = Site::new(&Layout { replicas: Some(3), ..sharded(1) }).await;
     // On real machines, nothing adds later members to the file.
