@@ -115,7 +115,9 @@ func (c *Client) locate(ctx context.Context, isWanted func(leasedFile) bool) {
 		if l.Token != 0 && !l.file.mayLinger && isWanted(l.file) {
 			unanswered[l] = true
 			renewals.Go(func() {
-				if l.renewOrLose(); l.held.Err() != nil {
+				l.renewOrLose()
+				hasEnded := l.held.Err() != nil
+				if file, _ := l.state(); hasEnded && !file.mayLinger {
 					c.leased.forget(l)
 				}
 				l.locked(func() { delete(unanswered, l) })

@@ -245,13 +245,21 @@ class LeasedFiles:
         """
         with self._lock:
             files = [it for it in self._files if it.token and is_wanted(it)]
-        with contextlib.suppress(errors.Error):
-            while files:
-                if not await files[-1].renew_or_lose(write):
-                    self.forget(files[-1])
-                files.pop()
-        for file in files:
+        for file in await self._renew_all(files, write):
             file.has_strayed = True
+
+    async def _renew_all(self, files: Iterable[LeasedFile], write: Send) -> list[LeasedFile]:
+        """Returns those that got no answer. It waits only once for a volume that is down."""
+        unanswered, failed_volumes = [], set()
+        for file in files:
+            if (volume := file.path.split("/")[1]) not in failed_volumes:
+                with contextlib.suppress(errors.Error):
+                    if not await file.renew_or_lose(write):
+                        self.forget(file)
+                    continue
+            failed_volumes.add(volume)
+            unanswered.append(file)
+        return unanswered
 
     @contextlib.asynccontextmanager
     async def _changing(self, change: Change, write: Send) -> AsyncIterator[None]:
@@ -271,10 +279,10 @@ class LeasedFiles:
             with self._lock:
                 self._changes.remove(change)
                 change.end(failure)
-        # After a failure, the rest are not held until their next renewals.
-        with contextlib.suppress(errors.Error):
-            for file in change.removing:
-                await file.clear_doubt(write)
+        # Those that get no answer are not held until their next renewals.
+        await self._renew_all(
+            [it for it in change.removing if it.token and it.is_in_doubt()], write
+        )
 
     def _candidates(self, change: Change) -> Iterable[LeasedFile]:
         tokens = {*change.removed_tokens, *(move.token for move in change.moves)}
