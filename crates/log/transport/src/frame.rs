@@ -7,9 +7,13 @@
 //! TCP's own checksum lets through about one damaged packet in 65,536, and a damaged command would
 //! be replicated faithfully.
 
+mod length_check;
+
 use std::ops::Deref;
 
 use twox_hash::XxHash3_64;
+
+use self::length_check::LengthCheck;
 
 pub const HEADER_BYTES: usize = 8;
 /// Records share a frame until it is this long, which keeps down what a reader must copy.
@@ -101,12 +105,19 @@ impl Deref for Payload<'_> {
 pub struct Deframer {
     limit: usize,
     partial: Vec<u8>,
+    length_check: Option<LengthCheck>,
 }
 
 impl Deframer {
     /// `limit` is the largest payload to accept.
     pub fn new(limit: usize) -> Deframer {
-        Deframer { limit, partial: Vec::new() }
+        Deframer { limit, partial: Vec::new(), length_check: None }
+    }
+
+    /// The same, but it finds a damaged length without waiting for so many bytes. This is for frames
+    /// from a node. A client could make the search costly, and it leaves a silent connection by itself.
+    pub fn checking_lengths(limit: usize) -> Deframer {
+        Deframer { length_check: Some(LengthCheck::default()), ..Deframer::new(limit) }
     }
 
     /// The memory that it holds for an unfinished frame.
@@ -130,6 +141,7 @@ impl Deframer {
         mut on_frame: impl FnMut(Payload<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
         if !self.partial.is_empty() {
+            let piece = bytes;
             self.top_up(HEADER_BYTES, &mut bytes);
             let Some(header) = self.partial.first_chunk() else { return Ok(()) };
             let frame_bytes = HEADER_BYTES + length(header, self.limit)?;
@@ -138,8 +150,12 @@ impl Deframer {
             }
             self.top_up(frame_bytes, &mut bytes);
             if take(&mut &self.partial[..], self.limit)?.is_none() {
+                if let Some(check) = &mut self.length_check {
+                    check.on_piece(&self.partial, piece, self.limit)?;
+                }
                 return Ok(());
             }
+            self.length_check.iter_mut().for_each(|check| *check = LengthCheck::default());
             on_frame(Payload::Assembled(std::mem::take(&mut self.partial)))?;
         }
         while let Some(payload) = take(&mut bytes, self.limit)? {

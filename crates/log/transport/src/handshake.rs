@@ -203,7 +203,7 @@ pub struct CallerReader {
 
 impl Default for CallerReader {
     fn default() -> CallerReader {
-        let frames = Deframer::new(MAX_NODE_FRAME_BYTES);
+        let frames = Deframer::checking_lengths(MAX_NODE_FRAME_BYTES);
         CallerReader { listener: None, partial_reply: Vec::new(), frames }
     }
 }
@@ -212,6 +212,11 @@ impl CallerReader {
     /// Who has accepted the connection, once the reply is in.
     pub fn listener(&self) -> Option<Identity> {
         self.listener
+    }
+
+    /// Whether a part of a frame has arrived, and its rest has not.
+    pub fn is_within_frame(&self) -> bool {
+        self.frames.held_bytes() > 0
     }
 
     /// Calls `on_frame` with each payload that `bytes` completes. Any error ends the connection.

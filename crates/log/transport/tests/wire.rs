@@ -66,6 +66,53 @@ fn an_oversized_frame_is_refused_on_its_header_alone() {
     assert_eq!(outcome, Err(FrameError::Oversized { length: 11, limit: 10 }));
 }
 
+/// How many later frames of this size pass before the `damage` to a frame is reported.
+fn frames_until_found(bytes_each: usize, damage: impl Fn(&mut [u8])) -> Option<usize> {
+    let mut reader = CallerReader::default();
+    reader.feed(&stream(Reply(Ok(LISTENER)), &[]), |_| Ok(())).unwrap();
+    (0..100).position(|number| {
+        let mut bytes = Vec::new();
+        frame::append(&vec![number; bytes_each], &mut bytes);
+        if number == 0 {
+            damage(&mut bytes);
+        }
+        reader.feed(&bytes, |_| panic!("a frame was delivered")).is_err()
+    })
+}
+
+#[test]
+fn a_damaged_length_is_found_at_the_next_frame() {
+    for bytes_each in [1, 30, 5000, 200_000] {
+        for bit in 0..32 {
+            let found = frames_until_found(bytes_each, |it| it[bit / 8] ^= 1 << (bit % 8));
+            assert!(found.is_some_and(|it| it <= 1), "bit {bit} of {bytes_each}: {found:?}");
+        }
+    }
+}
+
+#[test]
+fn a_damaged_length_is_found_on_a_quiet_link_though_the_checksum_is_damaged_too() {
+    let found = frames_until_found(30, |it| (it[2], it[5]) = (0x40, !it[5]));
+    assert!(found.is_some_and(|it| it <= 8), "{found:?}");
+}
+
+#[test]
+fn a_payload_that_is_made_of_frames_is_not_taken_for_damage() {
+    let mut payload = Vec::new();
+    (0..1000).for_each(|_| frame::append(&[7; 992], &mut payload));
+    let stream = stream(Reply(Ok(LISTENER)), std::slice::from_ref(&payload));
+    let (header, rest) = stream.split_at(stream.len() - payload.len());
+    let (mut reader, mut delivered) = (CallerReader::default(), Vec::new());
+    for piece in [header].into_iter().chain(rest.chunks(1000)) {
+        let on_frame = |frame: &[u8]| {
+            delivered.push(frame.to_vec());
+            Ok(())
+        };
+        reader.feed(piece, on_frame).unwrap();
+    }
+    assert!(delivered == [payload]);
+}
+
 #[test]
 fn strangers_are_named_from_their_first_bytes() {
     assert_eq!(read(b"GET", 9), Err(WireError::NotGridlog));

@@ -116,12 +116,13 @@ impl Connection {
 
     /// Ends the handshake. Only now can the other side make us hold a frame.
     pub fn establish(&mut self, party: Party, now: Instant) {
-        let is_client = matches!(party, Party::Client(_));
-        let limit = if is_client { MAX_REQUEST_FRAME_BYTES } else { MAX_NODE_FRAME_BYTES };
-        if is_client {
+        let frames = if matches!(party, Party::Client(_)) {
             self.stream.use_small_buffer();
-        }
-        (self.party, self.since, self.frames) = (party, now, Deframer::new(limit));
+            Deframer::new(MAX_REQUEST_FRAME_BYTES)
+        } else {
+            Deframer::checking_lengths(MAX_NODE_FRAME_BYTES)
+        };
+        (self.party, self.since, self.frames) = (party, now, frames);
     }
 
     /// Adds `bytes` to the opening. Once `take` finds it whole, returns it and the bytes after it.
