@@ -18,7 +18,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::overview::Pages;
 use super::{Overview, metrics, page};
 use crate::exposition;
 use crate::inbox::{News, Post};
@@ -113,17 +112,20 @@ async fn status(State(post): State<Post>) -> Result<Json<Snapshot>, Unavailable>
 }
 
 async fn cluster(State(overview): State<Overview>) -> Result<impl IntoResponse, Unavailable> {
-    Ok(([(header::CONTENT_TYPE, "application/json")], survey(&overview).await?.json))
+    let json = overview.json().await.ok_or_else(still_asking)?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
 
 async fn cluster_metrics(
     State(overview): State<Overview>,
 ) -> Result<impl IntoResponse, Unavailable> {
-    Ok(([(header::CONTENT_TYPE, exposition::CONTENT_TYPE)], survey(&overview).await?.metrics))
+    let (metrics, age) = overview.metrics().await.ok_or_else(still_asking)?;
+    let age = [(header::AGE, age.as_secs())];
+    Ok(([(header::CONTENT_TYPE, exposition::CONTENT_TYPE)], age, metrics))
 }
 
-async fn survey(overview: &Overview) -> Result<Pages, Unavailable> {
-    overview.get().await.ok_or_else(|| unavailable("still asking the nodes; retry"))
+fn still_asking() -> Unavailable {
+    unavailable("still asking the nodes; retry")
 }
 
 async fn observe(post: &Post) -> Result<Snapshot, Unavailable> {

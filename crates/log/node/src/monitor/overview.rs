@@ -25,46 +25,52 @@ const LEAST_REST: Duration = Duration::from_millis(900);
 const REST_PER_NODE: Duration = Duration::from_millis(5);
 /// How long a caller waits for a survey under way.
 const WAIT: Duration = Duration::from_secs(4);
+/// How long a finished survey may stand in for one under way. Prometheus keeps a sample as long.
+const KEPT: Duration = Duration::from_secs(300);
 
 #[derive(Clone)]
 pub struct Overview {
     cluster: Cluster,
-    /// The latest survey, which is empty while it runs. Its sender lives as long as it is fresh.
-    latest: Arc<Mutex<watch::Receiver<Option<Pages>>>>,
-}
-
-/// One survey, in the two forms in which it is served.
-#[derive(Clone)]
-pub struct Pages {
-    pub json: Bytes,
-    pub metrics: Bytes,
+    /// The latest survey as JSON, which is empty while it runs. Its sender lives as long as it is fresh.
+    latest: Arc<Mutex<watch::Receiver<Option<Bytes>>>>,
+    /// The metrics of the last survey that finished, and when it did.
+    last_metrics: watch::Sender<Option<(Bytes, Instant)>>,
 }
 
 impl Overview {
     pub fn new(cluster: Cluster) -> Overview {
         let (_, stale) = watch::channel(None);
-        Overview { cluster, latest: Arc::new(Mutex::new(stale)) }
+        Overview { cluster, latest: Arc::new(Mutex::new(stale)), last_metrics: Default::default() }
     }
 
     /// `None` if the survey is taking long, as it does when hundreds of nodes are silent. It carries
     /// on, and a later caller gets it.
-    pub async fn get(&self) -> Option<Pages> {
+    pub async fn json(&self) -> Option<Bytes> {
         let mut survey = self.fresh();
         timeout(WAIT, survey.wait_for(Option::is_some)).await.ok()?.ok()?.clone()
     }
 
-    fn fresh(&self) -> watch::Receiver<Option<Pages>> {
+    /// The metrics and their age. They are those of the last survey if this one is taking long. A scraper
+    /// does not retry, and by its next call this survey would be too old, so it would never get any.
+    pub async fn metrics(&self) -> Option<(Bytes, Duration)> {
+        self.json().await;
+        let (metrics, finished) = self.last_metrics.borrow().clone()?;
+        Some((metrics, finished.elapsed())).filter(|&(_, age)| age < KEPT)
+    }
+
+    fn fresh(&self) -> watch::Receiver<Option<Bytes>> {
         let mut latest = self.latest.lock().expect("nothing panics under this lock");
         if latest.has_changed().is_err() {
             let (publish, survey) = watch::channel(None);
-            tokio::spawn(survey_and_rest(self.cluster.clone(), publish));
+            tokio::spawn(survey_and_rest(self.clone(), publish));
             *latest = survey;
         }
         latest.clone()
     }
 }
 
-async fn survey_and_rest(cluster: Cluster, publish: watch::Sender<Option<Pages>>) {
+async fn survey_and_rest(overview: Overview, publish: watch::Sender<Option<Bytes>>) {
+    let Overview { cluster, last_metrics, .. } = overview;
     let began = Instant::now();
     let Ok(mut survey) = admin::status_in_turns(&cluster, NODES_AT_ONCE).await else { return };
     if cluster.is_secured() {
@@ -74,9 +80,10 @@ async fn survey_and_rest(cluster: Cluster, publish: watch::Sender<Option<Pages>>
     }
     let rest = LEAST_REST.max(REST_PER_NODE * survey.nodes.len() as u32).max(began.elapsed());
     let health = Health::of(&survey, SystemTime::now());
-    let metrics = health_metrics::render(&health, survey.up().count());
+    let metrics = Bytes::from(health_metrics::render(&health, survey.up().count()));
+    last_metrics.send_replace(Some((metrics, Instant::now())));
     let json = serde_json::to_vec(&View::of(survey, health)).expect("every key is a string");
-    publish.send_replace(Some(Pages { json: json.into(), metrics: metrics.into() }));
+    publish.send_replace(Some(json.into()));
     sleep(rest).await;
 }
 
