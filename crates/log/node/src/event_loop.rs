@@ -19,7 +19,7 @@ use crate::NodeError;
 use crate::cache::Cache;
 use crate::edge::Edge;
 use crate::gauges::uptime_ms;
-use crate::heartbeats::{TICK, heartbeat_period, watched_peers};
+use crate::heartbeats::{TICK, duties, heartbeat_period};
 use crate::inbox::News;
 use crate::recent::RecentRequests;
 use crate::resume::ResumeFile;
@@ -118,7 +118,7 @@ impl EventLoop {
         }
         self.next_tick = now + TICK;
         let (cx, heartbeats) = (&mut self.edge.host.cx, &mut self.edge.heartbeats);
-        for peer in heartbeats.tick(heartbeat_period(cx), watched_peers(cx)) {
+        for peer in heartbeats.tick(heartbeat_period(cx), duties(cx)) {
             cx.send(peer, Message::Hello);
         }
         cx.process.silent_peers = heartbeats.silent_peers();

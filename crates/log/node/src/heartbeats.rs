@@ -29,15 +29,27 @@ struct Peer {
     heard_at: Option<Time>,
 }
 
-/// Whether the link to a peer is watched. In a large cluster, those between sidecars and replicas are
-/// too many. A sidecar finds out about one when it uses it.
-pub fn watched_peers(cx: &Context) -> impl Fn(NodeId) -> bool {
+/// What a node does about its link to a peer.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Duty {
+    /// It sends heartbeats, and reports silence.
+    Watch,
+    /// It sends one only to a peer that it has heard and has not answered.
+    Answer,
+    None,
+}
+
+/// In a large cluster the links between sidecars and replicas are too many to watch, and a sidecar finds
+/// out about one when it uses it. Nodes may differ on what is large, so the sidecar alone decides.
+pub fn duties(cx: &Context) -> impl Fn(NodeId) -> Duty {
     let (membership, me, is_large) = (&cx.membership, cx.me, cx.has_home_replicas());
     let joins = |sidecar, replica| {
         membership.has_role(sidecar, Role::Sidecar) && membership.has_role(replica, Role::Replica)
     };
-    move |peer| {
-        membership.nodes.contains_key(&peer) && !(is_large && (joins(me, peer) || joins(peer, me)))
+    move |peer| match membership.nodes.contains_key(&peer) {
+        true if joins(peer, me) => Duty::Answer,
+        true if !(is_large && joins(me, peer)) => Duty::Watch,
+        _ => Duty::None,
     }
 }
 
@@ -57,9 +69,11 @@ impl Heartbeats {
     }
 
     /// Returns the peers that must be sent a heartbeat, if each is to be sent something every `period` ticks.
-    pub fn tick(&mut self, period: u32, is_watched: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        self.peers.retain(|&id, _| is_watched(id));
-        let mut due = Vec::new();
+    pub fn tick(&mut self, period: u32, duty: impl Fn(NodeId) -> Duty) -> Vec<NodeId> {
+        let unwatched = self.peers.extract_if(.., |&id, _| duty(id) != Duty::Watch);
+        let unanswered = unwatched.filter(|(_, peer)| peer.unsent_ticks.is_none());
+        let mut due: Vec<_> =
+            unanswered.map(|(id, _)| id).filter(|&id| duty(id) == Duty::Answer).collect();
         for (&id, peer) in &mut self.peers {
             peer.silent_ticks = peer.silent_ticks.saturating_add(1);
             peer.unsent_ticks = peer.unsent_ticks.map(|ticks| ticks + 1).filter(|&it| it < period);
@@ -95,8 +109,23 @@ mod tests {
         let mut heartbeats = Heartbeats::default();
         heartbeats.on_sent(BUSY);
         heartbeats.on_received(QUIET, Time::default());
-        assert_eq!(heartbeats.tick(2, |_| true), [QUIET]);
-        assert_eq!(heartbeats.tick(2, |id| id != QUIET), [BUSY]);
+        assert_eq!(heartbeats.tick(2, |_| Duty::Watch), [QUIET]);
+        assert_eq!(
+            heartbeats.tick(2, |id| if id == QUIET { Duty::None } else { Duty::Watch }),
+            [BUSY]
+        );
+    }
+
+    #[test]
+    fn a_peer_that_is_only_answered_is_never_silent_and_gets_nothing_unasked() {
+        let mut heartbeats = Heartbeats::default();
+        heartbeats.on_received(QUIET, Time::default());
+        assert_eq!(heartbeats.tick(2, |_| Duty::Answer), [QUIET]);
+        heartbeats.on_sent(QUIET);
+        for _ in 0..=SILENT_SECONDS {
+            assert_eq!(heartbeats.tick(2, |_| Duty::Answer), []);
+        }
+        assert_eq!(heartbeats.silent_peers(), []);
     }
 
     #[test]
@@ -106,7 +135,7 @@ mod tests {
         for _ in 0..=SILENT_SECONDS {
             assert_eq!(heartbeats.silent_peers(), []);
             heartbeats.on_received(BUSY, Time::default());
-            heartbeats.tick(2, |_| true);
+            heartbeats.tick(2, |_| Duty::Watch);
         }
         assert_eq!(heartbeats.silent_peers(), [QUIET]);
         heartbeats.on_received(QUIET, Time::default());
