@@ -41,6 +41,8 @@ pub struct Link {
     pub(super) welcome: Option<Welcome>,
     pub(super) opened: Time,
     pub(super) heard: Time,
+    /// When the first bytes came of the frame that is unfinished.
+    pub(super) frame_began: Option<Time>,
     /// When the last ping was sent, and whether its answer is still to come.
     pub(super) pinged: Time,
     pub(super) awaits_pong: bool,
@@ -83,6 +85,7 @@ impl Dialler {
             welcome: None,
             opened: now,
             heard: now,
+            frame_began: None,
             pinged: now,
             awaits_pong: false,
             answered: now,

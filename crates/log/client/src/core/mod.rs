@@ -14,6 +14,7 @@ mod chooser;
 mod dials;
 mod directory;
 mod link;
+mod long_answers;
 mod numbering;
 mod outages;
 mod pair;
@@ -210,6 +211,7 @@ impl Session {
     ) {
         let Some(link) = self.steering.link(id).filter(|link| !link.is_broken) else { return };
         link.heard = now;
+        let (frame_began, mut has_frame_ended) = (link.frame_began, false);
         let mut reader = std::mem::take(&mut link.reader);
         let (mut log, mut is_of_other_log) = (link.welcome.and_then(|welcome| welcome.log), false);
         let (in_flight, mut is_outdated) = (self.requests.in_flight(), false);
@@ -217,6 +219,7 @@ impl Session {
         let directory = reader.listener().is_none().then(|| self.steering.scout.directory.clone());
         let check = |listener| directory.map_or(Ok(()), |it| it.check_listener(listener));
         let fed = reader.feed_checked(bytes, check, |frame| {
+            has_frame_ended = true;
             self.requests.prefetch(frame);
             for response in codec::decode_each(frame) {
                 let response = response?;
@@ -230,6 +233,10 @@ impl Session {
             }
             Ok(())
         });
+        if let Some(began) = frame_began {
+            let patience = self.requests.settings.patience;
+            self.requests.long_answers.on_piece(began, has_frame_ended, patience, now);
+        }
         if self.requests.in_flight() < in_flight {
             self.steering.on_outcomes(id, now);
         }
@@ -245,7 +252,11 @@ impl Session {
             self.steering.scout.directory.note_other_cluster();
         }
         match (fed, self.steering.link(id)) {
-            (Ok(()), Some(link)) => link.reader = reader,
+            (Ok(()), Some(link)) => {
+                let began = frame_began.filter(|_| !has_frame_ended).unwrap_or(now);
+                (link.frame_began, link.reader) =
+                    (reader.is_within_frame().then_some(began), reader);
+            }
             (Ok(()), None) => {}
             (Err(error), _) => self.on_closed(id, error),
         }

@@ -48,6 +48,9 @@ const SLOW_PONGS: u32 = 3;
 const SLOW_PONGS_AT_HOME: u32 = 8;
 /// This many candidates may fail before the search slows down and the membership is doubted.
 const QUICK_FAILURES: u32 = 3;
+/// After its first move for lack of results, a session makes this many more without waiting for a
+/// failover again. With two batchers and two unbatchers it has then tried every pair.
+const QUICK_MOVES: u32 = 2;
 
 /// What the session's requests say about the active pair.
 #[derive(Clone, Copy)]
@@ -59,6 +62,8 @@ pub struct Demand {
     pub overdue_since: Option<Time>,
     /// When a request would be sent a second time.
     pub resend_after: Duration,
+    /// Until when results and pongs may be waiting behind a [long answer](super::long_answers).
+    pub held_up_until: Time,
 }
 
 /// Why to change pairs, the most pressing first.
@@ -106,7 +111,7 @@ pub struct Steering {
     failed: Time,
     /// From 0.5 to 1. It scales the waits that would otherwise end for all sessions at once.
     jitter: f64,
-    /// How many moves in a row have been for starvation. Each makes the next wait longer.
+    /// How many moves in a row have been for starvation.
     starvations: u32,
     /// How many pairs in a row have fallen silent soon after the session came. It is then the whole
     /// cluster that stalls, and each move only abandons results that were on their way.
@@ -285,6 +290,9 @@ impl Steering {
 
     fn motive(&self, demand: Demand, alarm: &mut Alarm) -> Option<Motive> {
         let Some(pair) = &self.active else { return Some(Motive::Lost) };
+        if !pair.is_unwilling() && !alarm.due(demand.held_up_until) {
+            return None;
+        }
         if pair.any(|link| self.is_silent(link, alarm)) {
             return Some(Motive::Silent);
         }
@@ -292,7 +300,7 @@ impl Steering {
             // Longer than a failover takes.
             let first = demand.resend_after.mul_f64(1.0 + 3.0 * self.jitter);
             let log_delay = pair.batcher.welcome.map(|it| it.log_delay).unwrap_or_default();
-            let limit = Backoff::unbounded(first).after(self.starvations) + log_delay * 3;
+            let limit = self.wait_for_results(first) + log_delay * 3;
             let loyalty = if self.is_at_sidecar() { SIDECAR_LOYALTY } else { 1 };
             // While the batcher knows why results do not come, only a nearer one would do better.
             if alarm.due(since.max(self.adopted).max(pair.batcher.last_cut_off) + limit * loyalty) {
@@ -313,6 +321,23 @@ impl Steering {
             return Some(Motive::Slow);
         }
         alarm.due(self.next_homing).then_some(Motive::Homing)
+    }
+
+    fn wait_for_results(&self, first: Duration) -> Duration {
+        let has_halves = self.active.as_ref().is_some_and(|pair| pair.links().count() > 1);
+        let quick_moves = if has_halves { QUICK_MOVES } else { 0 };
+        match self.starvations {
+            moves if (1..=quick_moves).contains(&moves) => first / 2,
+            moves => Backoff::unbounded(first).after(moves.saturating_sub(quick_moves / 2).min(6)),
+        }
+    }
+
+    /// Whether a starved session has been to every batcher since it last changed only its unbatcher.
+    /// If it always changed both nodes, it would keep meeting the same few pairs.
+    fn should_keep_batcher(&self, view: &View) -> bool {
+        let has_halves = self.active.as_ref().is_some_and(|pair| pair.links().count() > 1);
+        let has_toured = (self.starvations as usize + 1).is_multiple_of(view.batchers.len());
+        has_halves && has_toured && view.unbatchers.len() > 1
     }
 
     fn search(&mut self, motive: Motive, demand: Demand, alarm: &mut Alarm) {
@@ -389,7 +414,10 @@ impl Steering {
                 link.silent_since().is_some_and(|since| now.since(since) >= silence)
             }),
             // Either node may be the one that is cut off. If no other pair answers, try each half.
-            Motive::Starved if self.failures == 0 => self.chooser.blame(pair, now, |_| true),
+            Motive::Starved if self.failures == 0 => {
+                let kept = self.should_keep_batcher(view).then(|| pair.batcher.id());
+                self.chooser.blame(pair, now, |link| Some(link.id()) != kept)
+            }
             // The replicas that this batcher reaches may be far from every unbatcher. So once all of
             // those have had a try, the search leaves the batcher too.
             Motive::Distant
@@ -515,7 +543,7 @@ impl Steering {
         let was_brief = left.since(self.adopted) < self.silence() * BRIEF_STAY;
         self.retired = self.active.replace(pair).filter(|_| motive.is_orderly());
         let counts = match motive {
-            Motive::Starved => ((self.starvations + 1).min(6), self.silences),
+            Motive::Starved => (self.starvations.saturating_add(1), self.silences),
             Motive::Silent if was_brief => (self.starvations, (self.silences + 1).min(4)),
             _ if was_brief => (0, self.silences),
             _ => (0, 0),

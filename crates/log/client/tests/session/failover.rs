@@ -181,17 +181,30 @@ fn it_finds_the_good_halves_of_two_pairs_whose_other_halves_lag() {
 }
 
 #[test]
-#[should_panic(expected = "client-alternates-between-bad-pairs")]
 fn it_finds_the_good_halves_of_two_pairs_in_a_cluster_whose_links_all_take_40_ms() {
     let ms = worst_stall_between_two_half_bad_pairs_ms(Health::Distant(40), Health::Lagging);
-    assert!(ms < 2000, "client-alternates-between-bad-pairs: a read took {ms} ms");
+    assert!(ms < 2000, "a read took {ms} ms");
 }
 
 #[test]
-#[should_panic(expected = "client-alternates-between-bad-pairs")]
 fn it_finds_the_good_halves_of_two_pairs_though_no_batcher_reports_the_fault() {
     let ms = worst_stall_between_two_half_bad_pairs_ms(Health::Well, Health::CutOff);
-    assert!(ms < 2000, "client-alternates-between-bad-pairs: a read took {ms} ms");
+    assert!(ms < 2000, "a read took {ms} ms");
+}
+
+#[test]
+fn it_finds_the_only_sound_pair_of_a_larger_cluster() {
+    for (batchers, unbatchers) in [(1, 2), (2, 1), (2, 2), (2, 3), (3, 2), (3, 3)] {
+        let layout = Layout { batchers: Some(batchers), ..Layout::default() };
+        for mut world in worlds(Layout { unbatchers: Some(unbatchers), ..layout }) {
+            world.set_all(Health::CutOff);
+            let names = ["batcher-0".to_owned(), format!("unbatcher-{}", unbatchers - 1)];
+            let sound = names.map(|name| world.membership.id_of(&name).unwrap());
+            world.health.extend(sound.map(|node| (node, Health::Well)));
+            let is_served = (0..20).any(|_| world.call(READ).0.is_ok());
+            assert!(is_served, "with {batchers} batchers and {unbatchers} unbatchers");
+        }
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, Refusal};
 use gridlog_protocol::{PartitionId, Route};
 
 use crate::world::Fate::{self, Answered, Lost, Refused};
-use crate::world::{Health, READ, WRITE, World};
+use crate::world::{Health, LARGE_READ, READ, WRITE, World};
 
 const OVERLOADED: Fate = Refused(Refusal::Overloaded, 1);
 
@@ -176,4 +176,27 @@ fn a_bulk_write_is_given_time_in_proportion_to_its_width() {
     world.call(Call::Write { route, width: 1280, command: b"command" }).0.unwrap();
     let [first, second] = world.attempts[..] else { panic!("{:?}", world.attempts) };
     assert_eq!(second.at_ms - first.at_ms, 2200);
+}
+
+#[test]
+fn requests_are_not_sent_again_while_their_answers_wait_for_a_thin_link() {
+    let mut world = World::new();
+    world.bytes_per_ms = Some(100);
+    let tokens = [LARGE_READ, LARGE_READ, LARGE_READ, READ].map(|call| world.submit(call));
+    world.run_for(6100);
+    assert!(tokens.iter().all(|it| world.outcomes.get(it).is_some_and(Result::is_ok)));
+    assert_eq!(world.attempts.len(), 4);
+}
+
+#[test]
+fn a_lost_request_is_sent_again_though_later_answers_keep_a_thin_link_full() {
+    let mut world = World::new();
+    world.bytes_per_ms = Some(400);
+    world.script.push_back(Lost);
+    let lost = world.submit(READ);
+    for _ in 0..6 {
+        world.submit(LARGE_READ);
+        world.run_for(450);
+    }
+    assert!(world.outcomes.get(&lost).is_some_and(Result::is_ok));
 }

@@ -16,6 +16,8 @@ use gridlog_transport::handshake::{Greeting, Identity, Reply};
 
 const CLUSTER: ClusterId = ClusterId(7);
 pub const READ: Call = Call::Read { partition: PartitionId(1), query: b"query" };
+/// Its result has 200,000 bytes.
+pub const LARGE_READ: Call = Call::Read { partition: PartitionId(1), query: b"large" };
 pub const WRITE: Call =
     Call::Write { route: Route::One(PartitionId(1)), width: 1, command: b"command" };
 
@@ -86,6 +88,9 @@ pub struct World {
     pub crowd_ms: u64,
     /// What the batchers say that a write takes to be logged.
     pub log_delay_ms: u64,
+    /// What the link to the session carries, if that is limited, and when it will have carried all.
+    pub bytes_per_ms: Option<usize>,
+    link_free_at_ms: u64,
     pub now_ms: u64,
     pub attempts: Vec<Attempt>,
     pub outcomes: BTreeMap<Token, Result<Vec<u8>, Failure>>,
@@ -147,6 +152,8 @@ impl World {
             is_way_narrow: false,
             crowd_ms: 0,
             log_delay_ms: 0,
+            bytes_per_ms: None,
+            link_free_at_ms: 0,
             now_ms: 0,
             attempts: Vec::new(),
             outcomes: BTreeMap::new(),
@@ -373,7 +380,8 @@ impl World {
                     seq: 0,
                     floor: 0,
                 });
-                self.execute(link, tag, &[partition], query);
+                let result = if query == b"large" { &[7; 200_000] } else { query };
+                self.execute(link, tag, &[partition], result);
             }
             Request::Write { tag, client, seq, floor, route, command, .. } => {
                 self.attempts.push(Attempt { at_ms, batcher, client, seq: seq.0, floor: floor.0 });
@@ -464,7 +472,11 @@ impl World {
             Health::Slow(delay) => delay,
             _ => 0,
         };
-        self.sent += 1;
-        self.deliveries.insert((self.now_ms + ms + delay, self.sent), (link, bytes));
+        for piece in bytes.chunks(self.bytes_per_ms.unwrap_or(usize::MAX)) {
+            let at_ms = self.link_free_at_ms.max(self.now_ms + ms + delay);
+            self.link_free_at_ms = self.bytes_per_ms.map_or(0, |_| at_ms + 1);
+            self.sent += 1;
+            self.deliveries.insert((at_ms, self.sent), (link, piece.to_vec()));
+        }
     }
 }

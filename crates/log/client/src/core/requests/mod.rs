@@ -17,6 +17,7 @@ use super::alarm::Alarm;
 use super::anchor::unmarked;
 use super::backoff::{Destination, Pauses, Resends};
 use super::link::Link;
+use super::long_answers::LongAnswers;
 use super::numbering::{Numbering, Replaced};
 use super::outages::Outages;
 use super::parts::{Part, Parts};
@@ -36,7 +37,8 @@ pub struct Requests {
     pub options: Options,
     pub should_divert: Option<ShouldDivert>,
     pub diverted: VecDeque<Diverted>,
-    settings: Settings,
+    pub long_answers: LongAnswers,
+    pub settings: Settings,
     window: Window,
     parts: Parts,
     /// Submitted since the last poll, and so not yet given deadlines.
@@ -90,6 +92,7 @@ impl Requests {
             parts: Parts::default(),
             should_divert: None,
             diverted: VecDeque::new(),
+            long_answers: LongAnswers::default(),
             fresh: Vec::new(),
             queue: VecDeque::new(),
             retries: VecDeque::new(),
@@ -144,7 +147,8 @@ impl Requests {
         let is_busy = self.window.len() > 0;
         let overdue_since = self.fruitless_since.or(self.overdue_since).filter(|_| is_busy);
         let resend_after = self.backoff.after_silence(0);
-        Demand { is_busy, busy_since: self.busy_since, overdue_since, resend_after }
+        let held_up_until = self.long_answers.held_up_until;
+        Demand { is_busy, busy_since: self.busy_since, overdue_since, resend_after, held_up_until }
     }
 
     #[inline]
@@ -360,6 +364,9 @@ impl Requests {
             }
             oldest_wait = oldest_wait.min(pending.waiting_since + pending.extra_wait(patience));
             match pending.stage {
+                Stage::Sent { at, .. } if !alarm.due(self.long_answers.earliest_resend(at)) => {
+                    oldest_attempt = oldest_attempt.min(at)
+                }
                 Stage::Sent { due, .. } | Stage::Resting { due } if alarm.due(due) => {
                     let was_sent = matches!(pending.stage, Stage::Sent { .. });
                     pending.silences = pending.silences.saturating_add(was_sent.into());
@@ -472,6 +479,7 @@ impl Requests {
         self.fruitless_since = None;
         let Some(pending) = self.window.get(tag) else { return };
         if tag == pending.first && pending.waiting_since != Time::NEVER {
+            self.long_answers.on_answered(pending.waiting_since);
             let is_read = matches!(pending.kind, Kind::Read(_));
             self.backoff.observe(is_read, now.0.saturating_sub(pending.waiting_since.0), now);
         } else if tag != pending.first {
