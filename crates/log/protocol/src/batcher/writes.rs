@@ -431,11 +431,12 @@ fn few_proxies(active: &[NodeId], moves: usize, cx: &Context) -> Pool {
         all().partition(|node| own.is_some() || active.is_empty() || active.contains(node));
     let batchers = cx.membership.with_role(Role::Batcher).count();
     let links = batchers * PROXIES_PER_BATCHER / order.len().max(PROXIES_PER_BATCHER);
-    for kind in [&mut order, &mut spares] {
+    // A batcher takes only one or two spares. In steps of three, all would take the same of three spares.
+    for (kind, step) in [(&mut order, PROXIES_PER_BATCHER), (&mut spares, 1)] {
         if cx.has_many_members() && own.is_none() {
             kind.sort_by_key(|proxy| xxh3_64_with_seed(&proxy.0.to_le_bytes(), cx.me.0.into()));
         } else {
-            let first = own.unwrap_or(rank * PROXIES_PER_BATCHER) % kind.len().max(1);
+            let first = own.unwrap_or(rank * step) % kind.len().max(1);
             kind.rotate_left(first);
         }
     }

@@ -51,8 +51,9 @@ impl ActiveProxies {
             return;
         }
         let repairs = |id| timeouts::repair_delay(cx) * reaches.falls_short(id, cx).into();
+        let steady = all.iter().filter(|&&id| !reaches.stalls.is_unsteady(id, cx));
         let judged =
-            all.iter().filter_map(|&id| Some((proxies.usual_delay(id, cx)? + repairs(id), id)));
+            steady.filter_map(|&id| Some((proxies.usual_delay(id, cx)? + repairs(id), id)));
         let active = self.choose(judged.collect(), cx);
         cx.note_many(Note::ActiveProxiesChanged, u64::from(active != self.active));
         self.active = active;

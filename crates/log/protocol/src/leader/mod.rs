@@ -14,6 +14,7 @@ mod office;
 mod places;
 mod reach;
 mod relay;
+mod stalls;
 mod term;
 mod trim;
 mod vet;
@@ -144,7 +145,7 @@ impl Leader {
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
             ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit, disks } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
-                self.reaches.on_pong(from, reach, &self.proxies, cx);
+                self.reaches.on_pong(from, sent, reach, &self.proxies, cx);
                 if let Some((ballot, _)) = working_on.filter(|_| is_in_transit) {
                     self.slow_ballots.on_transit(ballot, cx);
                 }

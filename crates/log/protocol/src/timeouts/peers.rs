@@ -82,6 +82,11 @@ pub(crate) fn longest_counted_delay(cx: &Context) -> Duration {
     cx.patience() / 2
 }
 
+/// A proxy leader that has stalled twice within this time is avoided.
+pub(crate) fn stall_memory(cx: &Context) -> Duration {
+    cx.patience() * 20
+}
+
 /// How often a node shows its epoch to two servers, in case it has missed a change of membership.
 pub(crate) fn hello_period(cx: &Context) -> Duration {
     cx.settings.patience * 10
