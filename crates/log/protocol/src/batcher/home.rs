@@ -4,9 +4,9 @@
 //! with the work that it gives the home, on the same connection, and the pongs come back on it. So an
 //! unused shard has no link, a used one has one, and a link that loses large messages loses reports too.
 //!
-//! If a report goes unanswered or the home is slow, the batcher *doubts* it. It then reports to all the
-//! shard's replicas and uses the quickest, until the home has been well for a while. Those reports leave
-//! with work too, so a doubt costs nothing while the shard is not used.
+//! If a report goes unanswered, or the home is slow or cut from an unbatcher, the batcher *doubts* it. It
+//! then reports to all the shard's replicas and uses the quickest, until the home has been well for a while.
+//! Those reports leave with work too, so a doubt costs nothing while the shard is not used.
 //!
 //! If all homes are slow, doubts only add load. So doubts about homes that are not down have a budget,
 //! which each earns back once another replica has proved quicker.
@@ -82,6 +82,10 @@ impl Home {
         replicas[1..].rotate_left(rank.among_all / count % (count - 1).max(1));
         let spans_hosts = cx.membership.spans_hosts(replicas.iter().copied());
         Home { replicas, spans_hosts, links, doubted: None, is_owing: false, must_report: false }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.replicas[0]
     }
 
     /// The pool of the home alone.

@@ -149,11 +149,11 @@ impl Batcher {
             }
             Request::OpenSession { .. } | Request::OpenProvisionalSession { .. } => {
                 self.check_positions(1, cx)?;
-                self.bill_for_broadcasts(1)
+                self.bill_for_broadcasts(1, cx)
             }
             Request::ConfirmSession { .. }
             | Request::CloseSession { .. }
-            | Request::Renew { .. } => self.bill_for_broadcasts(1),
+            | Request::Renew { .. } => self.bill_for_broadcasts(1, cx),
             _ => return Err(Refusal::Invalid),
         };
         let is_unavailable = self.is_stuck(bill.way) || cx.awaits_upgrade();
@@ -225,11 +225,13 @@ impl Batcher {
     }
 
     /// For so many records that every shard executes.
-    fn bill_for_broadcasts(&self, records: usize) -> Bill {
-        let shards = self.shards.ids().map(|it| (Resource::Shard(it), price::BROADCAST * records));
+    fn bill_for_broadcasts(&self, records: usize, cx: &Context) -> Bill {
+        let way = Way::Logged(self.shards.in_use(cx).next().unwrap_or_default());
+        let shards =
+            self.shards.in_use(cx).map(|it| (Resource::Shard(it), price::BROADCAST * records));
         let charges =
             [(Resource::Log, price::logged(0) * records)].into_iter().chain(shards).collect();
-        Bill { line: None, way: Way::Logged(self.shards.ids().next().unwrap_or_default()), charges }
+        Bill { line: None, way, charges }
     }
 
     #[inline]
@@ -258,7 +260,7 @@ impl Batcher {
         if self.writes.broadcasts > before {
             self.admission.charge(
                 tenant,
-                &self.bill_for_broadcasts(self.writes.broadcasts - before),
+                &self.bill_for_broadcasts(self.writes.broadcasts - before, cx),
                 batch,
                 cx.now,
             );
@@ -305,6 +307,10 @@ impl Batcher {
                 writes.push(route, shards.home_of(route.first(), cx), command, shards, cx);
             }
             Request::Renew { client, floor } => {
+                // Renewals cost every shard the same, so the window of any one of them bounds a flood.
+                if shards.in_use(cx).next().is_none() {
+                    shards.any_replica(cx);
+                }
                 sender.renew(client, floor, writes, cx);
                 writes.seal_if_full(shards, cx);
             }

@@ -39,6 +39,9 @@ pub(super) struct Shards {
     /// Together these are no more than the first windows of a few batchers.
     least_window_share: f64,
     pub have_homes: bool,
+    /// Whether sidecars' clients may come to this batcher. It then probes the shards that it does not
+    /// use, or it would seem to reach a shard that is down, and draw the clients of every sidecar.
+    backs_up_sidecars: bool,
     /// For [doubts](super::home) about homes that are slow.
     doubts: RetryBudget,
     last_pong: Time,
@@ -80,6 +83,10 @@ struct Distances {
 }
 
 impl Distances {
+    fn reaches(&self, unbatcher: NodeId) -> bool {
+        self.unbatchers.iter().all(|&(far, distance)| far != unbatcher || distance < OUT_OF_REACH)
+    }
+
     /// For the clients of the unbatchers that are `is_used`.
     fn onward(&self, is_used: impl Fn(NodeId) -> bool) -> Duration {
         let used = self.unbatchers.iter().filter(|&&(node, _)| is_used(node));
@@ -110,6 +117,17 @@ impl Shard {
     /// Whether nothing is known of it, because it has never been used.
     fn is_untried(&self) -> bool {
         self.sole_home().is_some() && self.reported.is_none()
+    }
+
+    /// Whether its replicas have lately been sent a report, or are pinged in any case.
+    fn is_in_use(&self, cx: &Context) -> bool {
+        let is_recent = |at| cx.now.since(at) < timeouts::pool_use_memory(cx);
+        self.home.is_none() || self.reported.is_some_and(is_recent)
+    }
+
+    fn is_due_a_probe(&self, cx: &Context) -> bool {
+        let is_old = |at| cx.now.since(at) > timeouts::lasting_shard_outage(cx) / 2;
+        self.home.is_some() && self.reported.is_none_or(is_old)
     }
 
     /// Sends a report to the replicas in use, if the shard has a home and a report is due.
@@ -167,8 +185,7 @@ impl Shard {
 
     fn review(&mut self, doubts: &mut RetryBudget, cx: &Context) {
         // What a home did long ago is no ground for a doubt.
-        let is_in_use =
-            self.reported.is_some_and(|at| cx.now.since(at) < timeouts::pool_use_memory(cx));
+        let is_in_use = self.is_in_use(cx);
         if let Some(home) = &mut self.home
             && (is_in_use || home.is_doubted() || self.replicas.is_down(cx))
         {
@@ -211,6 +228,8 @@ impl Shards {
             picked: Vec::new(),
             least_window_share: cx.settings.fan_out as f64 / 2.0 / batchers as f64,
             have_homes: rank.is_some(),
+            backs_up_sidecars: count(Role::Sidecar) > 0
+                && !cx.membership.has_role(cx.me, Role::Sidecar),
             doubts: RetryBudget::new(DOUBTS_AT_ONCE),
             last_pong: cx.now,
             fan_in: FanIn::new(cx),
@@ -244,9 +263,11 @@ impl Shards {
         self.get(id).is_none_or(|shard| shard.down_since.is_some())
     }
 
-    /// The shards that hold anything.
-    pub fn ids(&self) -> impl Iterator<Item = ShardId> + '_ {
-        (0..).map(ShardId).zip(&self.shards).filter(|(_, it)| it.is_some()).map(|(id, _)| id)
+    /// The shards whose pongs say what they have finished. Work that was counted against any other
+    /// would stay in flight for as long as that shard is unused.
+    pub fn in_use(&self, cx: &Context) -> impl Iterator<Item = ShardId> {
+        let all = (0..).map(ShardId).zip(&self.shards);
+        all.filter(|(_, it)| it.as_ref().is_some_and(|it| it.is_in_use(cx))).map(|(id, _)| id)
     }
 
     /// How many shards hold or follow any of the partitions, and so get a copy of a record for them.
@@ -345,7 +366,10 @@ impl Shards {
             return all.filter_map(to_shard).max().unwrap_or_default();
         }
         let is_old = |at| cx.now.since(at) > timeouts::lasting_shard_outage(cx);
-        if all.clone().any(|shard| shard.down_since.is_some_and(is_old)) {
+        // It must say so before any sidecar does.
+        let is_lost =
+            |it: &Shard| it.down_since.is_some_and(is_old) || self.backs_up_sidecars && !it.is_up;
+        if all.clone().any(is_lost) {
             return OUT_OF_REACH;
         }
         let if_in_use =
@@ -367,19 +391,22 @@ impl Shards {
     ) {
         let id = cx.membership.nodes.get(&from).and_then(|it| it.shard);
         let Some(shard) = id.and_then(|id| self.get(id)) else { return };
-        shard.distances.insert(from, Distances { log, unbatchers });
-        // An unbatcher that no replica reaches is no ground for a choice, and any client can name one.
-        let is_reached = |unbatcher| {
-            let live =
-                shard.distances.iter().filter(|&(&node, _)| shard.replicas.delay(node, cx) < DOWN);
-            live.into_iter().any(|(_, it)| {
-                it.unbatchers
-                    .iter()
-                    .all(|&(far, distance)| far != unbatcher || distance < OUT_OF_REACH)
-            })
-        };
-        let onward = shard.distances[&from].onward(|it| in_use.contains(it) && is_reached(it));
-        shard.replicas.set_onward(from, onward);
+        let Shard { replicas, home, distances, .. } = shard;
+        let own = Distances { log, unbatchers };
+        // Only the home's peers can tell whether the fault is the home's or the unbatcher's.
+        if own.unbatchers.iter().any(|&(it, _)| in_use.contains(it) && !own.reaches(it)) {
+            home.iter_mut().filter(|it| it.id() == from).for_each(|it| it.doubt(replicas, cx));
+        }
+        distances.insert(from, own);
+        for (&replica, own) in &*distances {
+            // An unbatcher that no replica reaches is no ground for a choice, and any client can name one.
+            let is_reached = |unbatcher| {
+                let mut live = distances.iter().filter(|it| replicas.delay(*it.0, cx) < DOWN);
+                live.any(|(_, it)| it.reaches(unbatcher))
+            };
+            let onward = own.onward(|it| in_use.contains(it) && is_reached(it));
+            replicas.set_onward(replica, onward);
+        }
     }
 
     /// Takes a replica's pong, and tells `admission` what its shard has finished and what it grants.
@@ -432,13 +459,14 @@ impl Shards {
                 (Resource::Shard(id), admission.is_pressed(Resource::Shard(id)));
             let Some(shard) = shard.as_mut().filter(|_| is_review || is_pressed) else { continue };
             shard.is_pressed = is_pressed;
+            shard.asked_for |= self.backs_up_sidecars && shard.is_due_a_probe(cx);
             if shard.sole_home().is_some() {
                 // If this ends in doubt, the others are sent a report at once.
                 shard.review(&mut self.doubts, cx);
             }
             shard.ping(id, admission, cx);
             shard.review(&mut self.doubts, cx);
-            self.needs_review |= shard.needs_review();
+            self.needs_review |= self.backs_up_sidecars || shard.needs_review();
             // Reads that are stuck at one replica must not keep their tenants from using the others.
             shard.replicas.stuck(cx).for_each(|it| admission.forget_reads(id, it));
             if !shard.is_up {

@@ -11,11 +11,14 @@ use crate::strikes::Strikes;
 use crate::{Context, Mark, Membership, NodeId, Time, timeouts};
 
 const MOST_LAPSES: u32 = 4;
+/// A peer is slow if its marks take this many times as long as those of most others.
+const SLOW_FACTOR: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Deliveries {
     peers: BTreeMap<NodeId, Peer>,
-    /// All peers share it, so a mark is late only by comparison with the others.
+    /// All peers share it, so a mark is late only by comparison with the others. A [slow](Failure::Slow)
+    /// peer has no part in it, or it would raise the timeout until it was on time.
     timeout: AdaptiveTimeout,
 }
 
@@ -25,6 +28,8 @@ struct Peer {
     awaited: Option<Mark>,
     /// When the last mark was sent.
     marked: Option<Time>,
+    /// How long its last two marks took, the latest first.
+    delays: Option<[Duration; 2]>,
     /// It lasts until a mark has passed.
     failure: Option<Failure>,
     /// A link that loses large messages passes marks again as soon as it is not used. So a peer that
@@ -37,6 +42,8 @@ struct Peer {
 enum Failure {
     /// One lost packet could explain it.
     Late,
+    /// Its marks pass, but keep taking much longer than those of the other peers.
+    Slow,
     Silent,
     LinkDown,
 }
@@ -45,13 +52,8 @@ impl Deliveries {
     /// Whether messages reach `node` within the timeout, which is the `least` one or more. While this is
     /// asked, a mark goes to the node about once in each timeout.
     pub fn get_through(&mut self, node: NodeId, least: Duration, cx: &mut Context) -> bool {
+        self.take_receipt(node, least, cx);
         let peer = self.peers.entry(node).or_default();
-        if peer.awaited.take_if(|mark| cx.has_passed(node, *mark)).is_some() {
-            peer.failure = None;
-            let took = cx.last_receipt_from(node).since(peer.marked.unwrap_or(cx.now));
-            self.timeout.observe(took, least);
-            cx.observe_queueing(node, took);
-        }
         let timeout = self.timeout.get(least);
         let waited = peer.marked.map_or(Duration::MAX, |at| cx.now.since(at));
         match peer.failure {
@@ -70,6 +72,33 @@ impl Deliveries {
             Some(_) => {}
         }
         peer.failure.is_none() && cx.now >= peer.avoided_until
+    }
+
+    fn take_receipt(&mut self, node: NodeId, least: Duration, cx: &mut Context) {
+        let has_passed = |peer: &Peer| peer.awaited.is_some_and(|mark| cx.has_passed(node, mark));
+        if !self.peers.get(&node).is_some_and(has_passed) {
+            return;
+        }
+        let mut peer = self.peers.remove(&node).expect("its mark has passed");
+        let took = cx.last_receipt_from(node).since(peer.marked.unwrap_or(cx.now));
+        let before = peer.delays.map_or(Duration::ZERO, |[latest, _]| latest);
+        let usual = took.min(before);
+        let is_slow = usual > least && self.are_most_within(usual / SLOW_FACTOR, cx);
+        if !is_slow {
+            self.timeout.observe(took, least);
+        }
+        cx.observe_queueing(node, took);
+        (peer.awaited, peer.delays) = (None, Some([took, before]));
+        peer.failure = is_slow.then_some(Failure::Slow);
+        self.peers.insert(node, peer);
+    }
+
+    /// Whether the last marks of most of the peers in use took less than `limit`.
+    fn are_most_within(&self, limit: Duration, cx: &Context) -> bool {
+        let is_recent = |at| cx.now.since(at) < timeouts::pool_use_memory(cx);
+        let in_use = self.peers.values().filter(|peer| peer.marked.is_some_and(is_recent));
+        let delays = in_use.filter_map(|peer| Some(peer.delays?[0]));
+        delays.clone().filter(|&delay| delay < limit).count() * 2 > delays.count()
     }
 
     pub fn is_link_down(&self, node: NodeId) -> bool {

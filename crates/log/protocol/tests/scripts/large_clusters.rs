@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use gridlog_protocol::peers::OUT_OF_REACH;
 use gridlog_protocol::wire::fan_out::FanOut;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::message::{Message, ToBatcher, ToLeader, ToProxy};
@@ -340,4 +341,77 @@ fn a_replica_whose_reads_keep_waiting_seldom_asks_its_relay_to_hurry() {
         read_within_ms(&mut c, 3);
     }
     assert!((1..15).contains(&c.sent("r2 > r4 Hurry").len()));
+}
+
+/// Reads through `b2`, whether or not the answers arrive.
+fn read_for_ms(c: &mut Cluster, ms: u64) {
+    for _ in 0..ms / 10 {
+        c.read();
+        c.run_ms(10);
+    }
+}
+
+/// `r2` and `r3` are both homes of `b2`, as if they shared a host.
+#[test]
+fn reads_go_round_homes_that_are_cut_from_any_one_role() {
+    for others in ["u", "b", "p", "a", "l", "r1,r4", "p,a,r1,r4"] {
+        let (out, back) = (format!("r2,r3 > {others}"), format!("{others} > r2,r3"));
+        for lost in [&[&out][..], &[&back], &[&out, &back]] {
+            let mut c = Cluster::new(LARGE);
+            read_for_ms(&mut c, 500);
+            lost.iter().for_each(|it| c.lose(it));
+            read_for_ms(&mut c, 2000);
+            for _ in 0..100 {
+                let read = c.read();
+                c.run_ms(50);
+                assert_eq!(c.reply(read), Some(Reply::Result("".into())), "with {lost:?} lost");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_unbatcher_that_no_replica_reaches_moves_no_reads_until_one_does() {
+    let mut c = Cluster::new(LARGE);
+    c.lose("r > u1");
+    read_for_ms(&mut c, 2000);
+    c.forget_sent();
+    read_for_ms(&mut c, 5000);
+    assert!(c.sent("b2 > r1 Read").is_empty());
+
+    c.heal();
+    c.lose("r2 > u1");
+    read_for_ms(&mut c, 1000);
+    (0..100).for_each(|_| _ = read_within_ms(&mut c, 10));
+}
+
+#[test]
+fn a_relay_behind_a_slow_link_is_passed_over_for_as_long_as_that_lasts() {
+    for delay_ms in [140, 250, 600] {
+        let mut c = Cluster::new(LARGE);
+        write_for_ms(&mut c, 500, "x");
+        c.delay("p,a > r1", delay_ms);
+        write_for_ms(&mut c, 2000, "x");
+        for _ in 0..500 {
+            let last = c.applied("r4");
+            write_for_ms(&mut c, 20, "x");
+            assert!(c.applied("r3") >= last, "with a delay of {delay_ms} ms");
+        }
+    }
+}
+
+/// Returns whether `b1` and the sidecar each tell a new client that a shard is out of reach.
+fn are_out_of_reach_after(lost: &str) -> [bool; 2] {
+    let mut c = Cluster::new(Shape { has_sidecar: true, shards: 3, ..LARGE });
+    c.run_ms(1000);
+    c.lose(lost);
+    c.read();
+    c.run_ms(4500);
+    ["b1", "b2"].map(|batcher| c.welcome(batcher).distance >= OUT_OF_REACH)
+}
+
+#[test]
+fn an_idle_batcher_looks_nearer_than_a_sidecar_only_if_it_reaches_the_silent_shard() {
+    assert_eq!(are_out_of_reach_after("* > r1,r2"), [true, true]);
+    assert_eq!(are_out_of_reach_after("b2 > r1,r2"), [false, true]);
 }
