@@ -8,12 +8,12 @@ use std::collections::VecDeque;
 
 use gridlog_protocol::wire::catch_up::Question;
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{Context, Slot};
+use gridlog_protocol::{Context, Slot, Time};
 
 use super::asker::Asker;
 
 /// How many stretches may have been requested and not yet taken for the lanes.
-const WINDOW: usize = 16;
+pub(crate) const PAGES_IN_FLIGHT: usize = 16;
 const STRETCH_BYTES: usize = 512 << 10;
 /// The longest stretch. An idle log's slots are tiny, and do not predict the size of later ones.
 const MOST_SLOTS: usize = 1024;
@@ -24,6 +24,9 @@ pub(crate) struct LogCatchUp {
     /// Where the next stretch begins, and how long it should be.
     after: Slot,
     slots: u64,
+    /// When to ask again for the quickest way. The first such question may have made the peer write a
+    /// checkpoint, and each second of its age is a second of the log to replay.
+    pub next_inquiry: Time,
 }
 
 struct Stretch {
@@ -53,16 +56,16 @@ impl Page {
 }
 
 impl LogCatchUp {
-    pub fn following(first: &Page) -> LogCatchUp {
+    pub fn following(first: &Page, next_inquiry: Time) -> LogCatchUp {
         let (after, slots) = (first.last(), first.slots_per_stretch());
-        LogCatchUp { stretches: VecDeque::new(), after, slots }
+        LogCatchUp { stretches: VecDeque::new(), after, slots, next_inquiry }
     }
 
     /// The replica has the log up to `delivered`. That may be past the requested stretches, if it
     /// had the log's tail in its buffer.
     pub fn fill_window(&mut self, delivered: Slot, asker: &mut Asker, cx: &mut Context) {
         self.after = self.after.max(delivered);
-        while self.stretches.len() < WINDOW {
+        while self.stretches.len() < PAGES_IN_FLIGHT {
             let (after, through) = (self.after, self.after.plus(self.slots));
             asker.ask(Question::Between { after, through }, cx);
             self.stretches.push_back(Stretch { after, through, page: None });

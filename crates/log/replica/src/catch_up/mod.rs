@@ -16,7 +16,7 @@
 
 mod asker;
 mod download;
-mod log;
+pub(crate) mod log;
 mod offer;
 pub(crate) mod pace;
 pub(crate) mod presence;
@@ -25,12 +25,12 @@ pub(crate) mod source;
 use std::time::Duration;
 
 use gridlog_protocol::timeouts::{
-    STATE_TRANSFER_HOLD, full_disk_transfer_pause, next_source_pause, slow_catch_up, source_stall,
-    source_start,
+    STATE_TRANSFER_HOLD, catch_up_pace_period, full_disk_transfer_pause, next_source_pause,
+    slow_catch_up, source_stall, source_start,
 };
 use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::{Context, Learner, NodeId, Note, Slot, Ticket};
+use gridlog_protocol::{Context, Learner, NodeId, Note, Slot, Ticket, Time};
 
 use self::asker::Asker;
 use self::download::Download;
@@ -188,7 +188,8 @@ impl Replica {
             }
             Stage::LogCatchUp(log) => {
                 log.fill_window(delivered, asker, cx);
-                if is_slow && cx.now >= self.next_shortcut {
+                if is_slow && cx.now >= self.next_shortcut.min(log.next_inquiry) {
+                    log.next_inquiry = cx.now + catch_up_pace_period(cx);
                     self.next_shortcut = next_shortcut;
                     asker.ask(Question::QuickestAfter(delivered), cx);
                 }
@@ -270,6 +271,7 @@ impl Replica {
         let Some(catch_up) = &mut self.catch_up else { return };
         let has_data = matches!(answer, Answer::Slots { .. } | Answer::Chunk(_));
         let Some(question) = catch_up.asker.settle(ticket, has_data, cx) else { return };
+        let is_inquiry = matches!(question, Question::QuickestAfter(_));
         match (question, answer, &mut catch_up.stage) {
             (
                 Question::After(after)
@@ -279,7 +281,9 @@ impl Replica {
                 Stage::Asking,
             ) => {
                 let page = Page { after, values, more };
-                catch_up.stage = Stage::LogCatchUp(LogCatchUp::following(&page));
+                let again =
+                    if is_inquiry { cx.now + catch_up_pace_period(cx) } else { Time::NEVER };
+                catch_up.stage = Stage::LogCatchUp(LogCatchUp::following(&page, again));
                 self.on_log_page(page, cx);
             }
             (Question::Between { after, .. }, answer, Stage::LogCatchUp(log)) => {

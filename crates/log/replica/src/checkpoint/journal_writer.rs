@@ -18,6 +18,7 @@ use gridlog_storage::checkpoint::{
 };
 
 use super::copy_guard::CopyGuard;
+use crate::catch_up::log::PAGES_IN_FLIGHT;
 use crate::job::{Hold, Saved};
 use crate::sync::Mutex;
 use crate::sync::atomic::{AtomicBool, AtomicU64};
@@ -55,6 +56,8 @@ pub(crate) struct JournalWriter<F: Fs> {
     pub spoiled: AtomicBool,
     /// A slot at or after the last change of placement that the files reflect.
     pub placed_at: AtomicU64,
+    /// A peer that gains too slowly on the log would be better off with a new checkpoint.
+    is_checkpoint_wanted: AtomicBool,
     /// Whether the journal had a gap at the last save.
     lapsed: AtomicBool,
     checkpoints: AtomicU64,
@@ -113,6 +116,7 @@ impl<F: Fs> JournalWriter<F> {
             peers_durable: Mutex::default(),
             spoiled: AtomicBool::new(false),
             placed_at: AtomicU64::new(0),
+            is_checkpoint_wanted: AtomicBool::new(false),
             lapsed: AtomicBool::new(false),
             checkpoints: AtomicU64::new(0),
             scrubs: AtomicU64::new(0),
@@ -273,6 +277,7 @@ impl<F: Fs> JournalWriter<F> {
         let replay_work = replay_bytes.max(slots / JOURNAL_BYTES_PER_REPLAY_BYTE);
         let large = slots >= snapshots && (slots >= floor || replay_work >= quick)
             || replay_bytes >= slow_bytes && (slots >= floor || replay_bytes / 2 >= quick)
+            || slots >= slow_bytes && self.is_checkpoint_wanted.load(Relaxed)
             || journal >= snapshots.max(floor).max(PADDED_FLOOR_BYTES);
         // An acceptor beside this replica stops the log on such a disk, so no lapse may ever come.
         let is_out_of_room = room == 0 && journal > 0;
@@ -311,6 +316,7 @@ impl<F: Fs> JournalWriter<F> {
 
     pub fn on_checkpointed(&self, manifest_slot: Slot, pace: Pace) -> io::Result<()> {
         self.checkpoints.fetch_add(1, Relaxed);
+        self.is_checkpoint_wanted.store(false, Relaxed);
         let remove = match &mut *self.open.lock() {
             Some(open) => {
                 self.keep_for_peers(open)?;
@@ -335,16 +341,22 @@ impl<F: Fs> JournalWriter<F> {
             Answer::Files { files, chunk_bytes, placed_at, floors }
         };
         let skipped_bytes = |slot| journal.bytes_after(slot).saturating_sub(journal.bytes());
+        // A copy wastes the pages that are on their way.
+        let copy_bytes = || {
+            let snapshots = self.snapshot_bytes();
+            snapshots + snapshots.min(PAGES_IN_FLIGHT as u64 * page_bytes)
+        };
         Ok(match question {
             Question::Checkpoint => checkpoint(),
-            Question::QuickestAfter(slot) if skipped_bytes(slot) > self.snapshot_bytes() => {
-                checkpoint()
-            }
+            Question::QuickestAfter(slot) if skipped_bytes(slot) > copy_bytes() => checkpoint(),
             Question::After(slot)
             | Question::QuickestAfter(slot)
             | Question::Rebuild { after: slot, .. } => {
                 // A peer that is reading the journal repeats the latter, and has no use for its page.
                 let is_sample = matches!(question, Question::QuickestAfter(_));
+                if is_sample && journal.bytes_after(slot) > copy_bytes() {
+                    self.is_checkpoint_wanted.store(true, Relaxed);
+                }
                 let bytes = if is_sample { page_bytes / SAMPLES_PER_PAGE } else { page_bytes };
                 match journal.read_after(slot, bytes)? {
                     Some(Page { values, more }) => Answer::Slots { values, more },

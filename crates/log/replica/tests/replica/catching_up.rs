@@ -270,6 +270,21 @@ fn a_replica_that_does_not_gain_from_a_journal_takes_a_state_transfer() {
 }
 
 #[test]
+fn a_peer_whose_checkpoint_is_not_due_writes_one_for_a_replica_that_does_not_gain() {
+    let mut shard = first_is_down(2);
+    shard.nodes[1].tuning.page_bytes = 1;
+    shard.nodes[1].tuning.journal_floor_bytes = 1 << 30;
+    shard.restart(1);
+    shard.churn(1000);
+    shard.trimmed = shard.replica(1).durable;
+    assert_eq!(shard.count(1, Note::Checkpoints), 0);
+    shard.start(0);
+    churn_until(&mut shard, |shard| shard.replica(0).serving);
+    assert_eq!(shard.count(0, Note::Rebuilds), shard.count(1, Note::Checkpoints));
+    shard.assert_catches_up(0);
+}
+
+#[test]
 fn status_says_how_far_a_replica_has_come_and_how_long_the_rest_will_take() {
     let mut shard = reading_slowly();
     shard.churn(150);
