@@ -56,12 +56,13 @@ pub use healing::{
     simulate_outage, simulate_shared_hosts,
 };
 pub use large::simulate_large;
-pub use lasting::{simulate_lasting, simulate_small_disks};
+pub use lasting::{simulate_large_lasting, simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
 pub use rolling::simulate_rolling_upgrade;
 pub use service::{
-    Conditions, Growth, Size, Summary, measure_growth, simulate_absent_replica,
-    simulate_catching_up, simulate_collapse, simulate_drill, simulate_service,
+    Conditions, Growth, Size, Summary, measure_growth, measure_heaps, simulate_absent_replica,
+    simulate_catching_up, simulate_collapse, simulate_drill, simulate_service, simulate_starvation,
+    simulate_starved_leader,
 };
 pub use stutter::{Stutter, simulate_stutter};
 pub use tree::simulate_tree;

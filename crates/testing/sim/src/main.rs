@@ -8,9 +8,10 @@ use clap::{Parser, Subcommand, ValueEnum};
 use gridlog_sim::{
     Campaign, Conditions, Simulation, Size, census, current_seed, measure_growth, run_seeds,
     simulate, simulate_catching_up, simulate_collapse, simulate_healing, simulate_large,
-    simulate_large_healing, simulate_large_outage, simulate_lasting, simulate_outage,
-    simulate_replacements, simulate_rolling_upgrade, simulate_service, simulate_small_disks,
-    simulate_tree, simulate_upgrade,
+    simulate_large_healing, simulate_large_lasting, simulate_large_outage, simulate_lasting,
+    simulate_outage, simulate_replacements, simulate_rolling_upgrade, simulate_service,
+    simulate_small_disks, simulate_starvation, simulate_starved_leader, simulate_tree,
+    simulate_upgrade,
 };
 
 #[global_allocator]
@@ -54,7 +55,7 @@ struct Args {
     #[arg(long, requires = "healing")]
     outages: bool,
     /// Make the nodes behave as those of a large cluster do
-    #[arg(long, conflicts_with_all = ["tree", "service", "replacements", "lasting", "upgrade"])]
+    #[arg(long, conflicts_with_all = ["tree", "service", "replacements", "small_disks", "upgrade"])]
     large: bool,
     /// With --lasting, only let the log fill disks that hold little more than is in flight
     #[arg(long, requires = "lasting")]
@@ -65,6 +66,12 @@ struct Args {
     /// With --service, only judge it while a replica catches up
     #[arg(long, requires = "service", conflicts_with = "collapse")]
     catching_up: bool,
+    /// With --service, only judge it while a few hosts are short of processor time
+    #[arg(long, requires = "service", conflicts_with_all = ["collapse", "catching_up"])]
+    starved: bool,
+    /// With --starved, starve only the leader
+    #[arg(long, requires = "starved")]
+    leader: bool,
     /// Replay this seed alone
     #[arg(long, conflicts_with_all = ["seeds", "from", "threads"])]
     seed: Option<u64>,
@@ -97,9 +104,12 @@ impl Args {
             (true, _) => (simulate_tree, "--tree "),
             (_, true) if self.collapse => (simulate_collapse, "--service --collapse "),
             (_, true) if self.catching_up => (simulate_catching_up, "--service --catching-up "),
+            (_, true) if self.leader => (simulate_starved_leader, "--service --starved --leader "),
+            (_, true) if self.starved => (simulate_starvation, "--service --starved "),
             (_, true) => (simulate_service, "--service "),
             _ if self.replacements => (simulate_replacements, "--replacements "),
             _ if self.small_disks => (simulate_small_disks, "--lasting --small-disks "),
+            _ if self.lasting && self.large => (simulate_large_lasting, "--lasting --large "),
             _ if self.lasting => (simulate_lasting, "--lasting "),
             _ if self.rolling => (simulate_rolling_upgrade, "--rolling "),
             _ if self.upgrade => (simulate_upgrade, "--upgrade "),

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use gridlog_sim::{run_seeds, simulate_lasting, simulate_small_disks};
+use gridlog_sim::{run_seeds, simulate_large_lasting, simulate_lasting, simulate_small_disks};
 
 /// Each has as many seeds as the others.
 const KINDS: [&str; 11] = [
@@ -27,6 +27,18 @@ fn clients_are_served_while_a_fault_lasts_and_no_promise_is_broken() {
     for what in KINDS.into_iter().chain(["lasting_storm", "links_lagged", "chunks_copied"]) {
         assert!(campaign.reach.get(what).is_some_and(|it| it.seeds > 0), "{what} was not reached");
     }
+}
+
+#[test]
+fn so_are_they_where_the_nodes_behave_as_those_of_a_large_cluster_do() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_large_lasting, 0..48, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    assert!(
+        ["reports_to_homes", "watermarks_gathered"]
+            .iter()
+            .all(|&it| campaign.reach.contains_key(it))
+    );
 }
 
 #[test]

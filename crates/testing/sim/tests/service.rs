@@ -99,11 +99,10 @@ fn service_is_normal_2_s_after_a_replica_is_back_from_a_long_absence() {
 }
 
 #[test]
-#[should_panic(expected = "replica-catches-up-too-slowly")]
 fn a_replica_catches_up_under_renames_beside_peers_that_are_nearly_full() {
     for seed in [53029003, 53044006, 53059010, 53074002, 53074003, 23] {
         if let Err(violation) = simulate_catching_up(seed, false) {
-            panic!("replica-catches-up-too-slowly: seed {seed}: {violation}");
+            panic!("seed {seed}: {violation}");
         }
     }
 }

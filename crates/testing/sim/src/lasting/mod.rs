@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_client::Options;
-use gridlog_protocol::{NodeId, Note, Role, ShardId, Slot, Time};
+use gridlog_protocol::{NodeId, Note, Role, Settings, ShardId, Slot, Time};
 use gridlog_storage::VoteLogOptions;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -108,25 +108,37 @@ impl Lasting {
 
 /// Consecutive seeds go through the kinds of fault in turn.
 pub fn simulate_lasting(seed: u64, trace: bool) -> Result<Run, Violation> {
+    in_turn(Settings::default().fan_out, seed, trace)
+}
+
+/// The same with home replicas and gathered watermarks.
+pub fn simulate_large_lasting(seed: u64, trace: bool) -> Result<Run, Violation> {
+    in_turn(0, seed, trace)
+}
+
+fn in_turn(fan_out: usize, seed: u64, trace: bool) -> Result<Run, Violation> {
     // A run that panicked on this thread may have left some.
     machine::take_witnessed();
     let mut rng = SmallRng::seed_from_u64(seed);
     let kind = seed % (KINDS + STORMS);
     if kind >= KINDS {
-        return storm::simulate(rng, trace);
+        return storm::simulate(fan_out, rng, trace);
     }
     let counts = if kind == KINDS - 1 { [4, 5, 7, 7] } else { [2, 2, 3, 5] };
     let proxies = pick(&mut rng, counts);
     let fault = Fault::draw(kind, proxies, &mut rng);
-    run(fault, world(fault, proxies, rng, trace)).map_err(|Violation { promise, detail }| {
-        Violation { promise, detail: format!("{fault:?} with {proxies} proxy leaders: {detail}") }
-    })
+    run(fault, world(fault, proxies, fan_out, rng, trace)).map_err(
+        |Violation { promise, detail }| Violation {
+            promise,
+            detail: format!("{fault:?} with {proxies} proxy leaders: {detail}"),
+        },
+    )
 }
 
 /// The log fills disks on which its share is hardly more than the clients have in flight.
 pub fn simulate_small_disks(seed: u64, trace: bool) -> Result<Run, Violation> {
     let fault = Fault::LogFillsDisks { free_bytes: 2 << 20, ends_in_power_cut: false };
-    run(fault, world(fault, 5, SmallRng::seed_from_u64(seed), trace))
+    run(fault, world(fault, 5, Settings::default().fan_out, SmallRng::seed_from_u64(seed), trace))
 }
 
 fn run(fault: Fault, mut world: World) -> Result<Run, Violation> {
@@ -179,7 +191,7 @@ fn require_upkeep(slot: Slot, excused: &[NodeId], world: &World) -> Verdict {
     Ok(())
 }
 
-fn world(fault: Fault, proxies: usize, rng: SmallRng, trace: bool) -> World {
+fn world(fault: Fault, proxies: usize, fan_out: usize, rng: SmallRng, trace: bool) -> World {
     let fills_disks = matches!(fault, Fault::FullDisk { .. } | Fault::LogFillsDisks { .. });
     let length = WARM_UP + fault.grace() + fault.time_limit() * (JUDGED_LIMITS + 1);
     let mut scenario = Scenario {
@@ -196,6 +208,7 @@ fn world(fault: Fault, proxies: usize, rng: SmallRng, trace: bool) -> World {
         ..Scenario::large(1, false)
     };
     scenario.settings.trim_slack = 5 * PATIENCE;
+    scenario.settings.fan_out = fan_out;
     let mut first = unstaffed(1, 2, false);
     first.grid.columns =
         vec![(0..HOSTS).map(|_| enrol(&mut first, &[Role::Acceptor], None)).collect()];

@@ -18,8 +18,9 @@ use crate::world::{Run, World};
 /// Everything takes longer, so the storm lasts this many times as long, with as many faults.
 const STRETCH: u32 = 3;
 
-pub fn simulate(mut rng: SmallRng, trace: bool) -> Result<Run, Violation> {
+pub fn simulate(fan_out: usize, mut rng: SmallRng, trace: bool) -> Result<Run, Violation> {
     let mut scenario = Scenario::draw(&mut rng);
+    scenario.settings.fan_out = fan_out;
     scenario.calm_at = Time::default() + scenario.calm_at.since(Time::default()) * STRETCH;
     scenario.fault_gap *= STRETCH;
     let mut lasting = Lasting::new(scenario.calm_at, TINY_SEGMENTS, 0);

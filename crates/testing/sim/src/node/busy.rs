@@ -17,12 +17,10 @@ use super::process::{Exit, Input, Process};
 use super::{Disk, Task};
 use crate::agenda::Packet;
 use crate::env::Env;
-use crate::service::{Resource, Service};
+use crate::service::{Resource, Service, Starvation};
 
 /// A round of the event loop gives this long to other nodes' messages, and as long to clients.
 const ROUND_SHARE: Duration = Duration::from_millis(3);
-/// A [starved](Service::starved) node runs for the last twentieth of each such period.
-const STARVED_PERIOD: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Busy {
@@ -68,9 +66,11 @@ impl Process {
 
     /// Sends what the last round made, and begins another if there is anything to do.
     pub(super) fn busy_round(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
-        if env.service().starved.contains(&self.me()) {
-            let into_period = Duration::from_micros(env.now.0 % STARVED_PERIOD.as_micros() as u64);
-            let withheld = (STARVED_PERIOD * 19 / 20).saturating_sub(into_period);
+        if let Some(&Starvation { period, percent }) = env.service().starved.get(&self.me()) {
+            // Machines do not stall in step.
+            let own_time = env.now.0 + u64::from(self.me().0) * 61_803;
+            let into_period = Duration::from_micros(own_time % period.as_micros() as u64);
+            let withheld = (period * (100 - percent) / 100).saturating_sub(into_period);
             self.busy.until = self.busy.until.max(env.now + withheld);
         }
         if env.now < self.busy.until {
@@ -169,7 +169,8 @@ impl Process {
         let events = executor.run_one(self.host.replica_log(), env)?;
         let took = match (job, events.first()) {
             (Job::Run(round), Some(Event::Ran(outcome))) => {
-                env.service().costs.of_round(&round, outcome)
+                let percent = env.service().starved.get(&self.me()).map_or(100, |it| it.percent);
+                env.service().costs.of_round(&round, outcome) * 100 / percent
             }
             _ => Duration::ZERO,
         };

@@ -127,6 +127,11 @@ impl Node {
         }
     }
 
+    /// Its roles, if it is running.
+    pub fn into_host(self) -> Option<gridlog_replica::Host> {
+        self.process.map(|process| process.host)
+    }
+
     /// Formats the empty disk of an acceptor that has run before, as an operator might by mistake.
     pub fn format_again(&mut self, env: &mut Env) {
         self.disk.fs.set_capacity(None);

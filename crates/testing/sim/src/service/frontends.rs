@@ -107,6 +107,7 @@ impl Frontend {
     /// they learn of the cluster, as the sessions of one process do.
     pub fn beside(
         sidecar: NodeId,
+        rank: usize,
         first_index: usize,
         count: usize,
         env: &mut Env,
@@ -117,7 +118,7 @@ impl Frontend {
                 Driver::sharing(directory.clone(), index, caller_of(0), options(None), env);
             driver.host = Some(sidecar);
             env.network.put_on_one_host(endpoint(index), sidecar);
-            Frontend { is_steady: true, ..Frontend::with(driver, (0, 0), env) }
+            Frontend { is_steady: true, ..Frontend::with(driver, (0, rank), env) }
         };
         (first_index..first_index + count).map(start).collect()
     }

@@ -15,8 +15,8 @@ use super::frontends::{Frontend, Pace};
 use super::meter::Summary;
 use super::processors::Processors;
 use super::rough_network::RoughNetwork;
-use super::traffic::{Mix, files_on_every_shard};
-use super::{rng_for, start, world_of};
+use super::traffic::{Mix, files_on_shards};
+use super::{Starvation, rng_for, start, world_of};
 use crate::agenda::{Event, Packet};
 use crate::census::{Census, Traffic};
 use crate::env::Env;
@@ -34,6 +34,7 @@ const NODES_PER_FAILURE: usize = 50;
 const COUNTING_IDLE: Duration = Duration::from_secs(10);
 /// The load goes on for this long after the count. A request that is then unanswered has failed.
 const LAST_ANSWERS: Duration = Duration::from_millis(500);
+const STARVED: Starvation = Starvation { period: Duration::from_millis(50), percent: 5 };
 
 /// A cluster, and its load.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -118,14 +119,20 @@ pub struct Growth {
     pub elections: u64,
 }
 
-/// The same size and conditions always give the same figures.
-pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Violation> {
+/// Starts a cluster and its load, which goes to only so many shards. Also returns how many requests
+/// were held back during the start.
+pub(super) fn under_load(
+    size: Size,
+    conditions: Conditions,
+    used_shards: u16,
+) -> Result<(World, u64), Violation> {
     let mut scenario = world_of(size.layout());
     scenario.settings.fan_out = size.fan_out;
     scenario.settings.messages_per_second = size.messages_per_second;
     let mut env = Env::new(scenario, rng_for(0, 4), false);
     env.traffic = Some(Traffic::default());
-    env.service().spread_files = files_on_every_shard(&env.scenario.first.placement).into();
+    env.service().spread_files =
+        files_on_shards(&env.scenario.first.placement, used_shards.into()).into();
     let is_rough = matches!(conditions, Conditions::Rough | Conditions::Failures);
     // Until it begins, that network only keeps each connection in order. A change of membership is quick
     // only if it is not overtaken.
@@ -139,7 +146,7 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
     let World { env, actors, .. } = &mut world;
     let sidecars: Vec<NodeId> = env.scenario.first.with_role(Role::Sidecar).collect();
     for &sidecar in &sidecars {
-        let all = Frontend::beside(sidecar, actors.len(), size.frontends.into(), env);
+        let all = Frontend::beside(sidecar, 0, actors.len(), size.frontends.into(), env);
         actors.extend(all.into_iter().map(|it| Box::new(it) as _));
     }
     env.network.weather = conditions.weather();
@@ -152,14 +159,27 @@ pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Viol
         let offer = &mut env.service().offers[0];
         (offer.mix, offer.pace) = (Mix::EveryShard, Pace::Open(rates));
     }
+    Ok((world, held_before))
+}
+
+/// The same size and conditions always give the same figures.
+pub fn measure_growth(size: Size, conditions: Conditions) -> Result<Growth, Violation> {
+    let (mut world, held_before) = under_load(size, conditions, size.shards)?;
     world.run_until(world.env.now + Duration::from_millis(size.warm_up_ms))?;
     match conditions {
         Conditions::Failures => cut_power(&mut world),
         Conditions::SlowLeader => {
-            world.env.service().starved = vec![world.env.oracle.log.ballot.leader]
+            world.env.service().starved = [(world.env.oracle.log.ballot.leader, STARVED)].into()
         }
         Conditions::SlowProxies => {
-            let proxies = world.env.scenario.first.with_role(Role::Proxy).step_by(6).collect();
+            let proxies = world
+                .env
+                .scenario
+                .first
+                .with_role(Role::Proxy)
+                .step_by(6)
+                .map(|it| (it, STARVED))
+                .collect();
             world.env.service().starved = proxies;
         }
         _ => {}

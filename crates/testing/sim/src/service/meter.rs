@@ -74,6 +74,11 @@ impl Meter {
         self.summarize(|it| it.tenant == tenant && span.contains(&it.due))
     }
 
+    /// A summary of the requests of some frontends.
+    pub fn summary_at(&self, frontends: Range<usize>, span: Range<Time>) -> Summary {
+        self.summarize(|it| frontends.contains(&it.frontend) && span.contains(&it.due))
+    }
+
     /// Whether every request that was due in the span has ended.
     pub fn have_ended(&self, span: &Range<Time>) -> bool {
         self.requests.iter().all(|it| it.ended.is_some() || !span.contains(&it.due))

@@ -12,13 +12,16 @@ mod costs;
 mod faults;
 mod frontends;
 mod growth;
+mod heaps;
 mod meter;
 mod oracles;
 mod processors;
 mod rough_network;
+mod starvation;
 mod traffic;
 mod trial;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_protocol::wire::message::{Message, ToBatcher};
@@ -29,11 +32,13 @@ use rand::{Rng, SeedableRng};
 pub use self::costs::{Costs, Links};
 use self::frontends::Offer;
 pub use self::growth::{Conditions, Growth, Size, measure_growth};
+pub use self::heaps::measure_heaps;
 use self::meter::Meter;
 pub use self::meter::{Resource, Summary};
 use self::oracles::Standard;
 use self::processors::Processors;
 use self::rough_network::RoughNetwork;
+pub use self::starvation::{Starvation, simulate_starvation, simulate_starved_leader};
 pub use self::traffic::operate;
 use self::trial::{SECOND, Trial};
 use crate::oracle::{Verdict, Violation, require};
@@ -54,8 +59,7 @@ pub struct Service {
     /// Without these, each thread has a core of its own.
     pub processors: Option<Processors>,
     pub rough_network: Option<RoughNetwork>,
-    /// The nodes whose event loops seldom get a processor.
-    pub starved: Vec<NodeId>,
+    pub starved: BTreeMap<NodeId, Starvation>,
     offers: [Offer; TENANTS],
     /// The files of [`traffic::Mix::EveryShard`]. If there are any, the operator creates no others.
     spread_files: Arc<[String]>,

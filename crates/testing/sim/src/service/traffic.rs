@@ -80,9 +80,9 @@ fn stat_or_set(files: &[String], rng: &mut SmallRng) -> Vec<u8> {
     })
 }
 
-/// The paths of a few files in one volume of each shard.
-pub fn files_on_every_shard(placement: &Placement) -> Vec<String> {
-    let (shards, mut volumes) = (placement.shards().len(), BTreeMap::new());
+/// The paths of a few files in one volume of each of so many shards.
+pub fn files_on_shards(placement: &Placement, shards: usize) -> Vec<String> {
+    let mut volumes = BTreeMap::new();
     let mut candidates = (0..).map(|it| format!("/v{it}"));
     while volumes.len() < shards {
         let volume = candidates.next().expect("they never end");

@@ -30,7 +30,7 @@ pub struct Trial {
     pub mix: Mix,
     /// The requests a second that each of its frontends got answered when the cluster was full.
     pub capacity: Vec<f64>,
-    is_tracing: bool,
+    pub is_tracing: bool,
 }
 
 /// What happened in one second.
