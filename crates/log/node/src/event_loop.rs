@@ -13,7 +13,7 @@ use gridlog_protocol::{Effect, LogFormat, Member, Membership, Stage, Time};
 use gridlog_replica::Threaded;
 use gridlog_storage::{Location, VoteLogError};
 use gridlog_transport::Endpoint;
-use gridlog_transport::tls::Tls;
+use gridlog_transport::tls::{Tls, TlsError};
 
 use crate::NodeError;
 use crate::cache::Cache;
@@ -59,12 +59,12 @@ pub struct EventLoop {
     pub recent_requests: RecentRequests,
     pub auditor: crate::auditor::Auditor,
     pub endpoint: Endpoint,
-    pub tls: Option<Tls>,
     pub inbox: Receiver<News>,
     pub votes: Option<VoteWriter>,
     pub resume: Option<ResumeFile>,
     /// Where the data folder is, if it does not say so yet.
     pub unsaved_location: Option<Location>,
+    pub has_caught_up: bool,
     pub executor: Option<Threaded>,
     /// Last, so that the folder stays locked while anything else may write to it.
     pub cache: Cache,
@@ -81,9 +81,10 @@ impl EventLoop {
             stopwatch.on_woken(wake, now, &mut self.edge.host.cx);
             self.tick_if_due(now);
             let has_more_news = self.read_inbox(now)?;
-            self.pass_on_revocations(&mut revoked_count);
+            self.pass_on_revocations(&mut revoked_count)?;
             self.endpoint.receive(&mut self.edge);
             self.act_on_pulses()?;
+            self.check_introductions();
             let next = self.edge.host.poll(|| Time::default() + self.started.elapsed());
             self.carry_out_effects(now)?;
             self.endpoint.flush();
@@ -124,12 +125,17 @@ impl EventLoop {
         cx.process.silent_peers = heartbeats.silent_peers();
         cx.process.recent_requests = self.recent_requests.tick(cx.counts());
         cx.process.certificate_expiry_s =
-            self.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs());
-        cx.process.authority_expiry_s =
-            self.tls.as_ref().and_then(|tls| Some(since_1970(tls.authority_expiry()?).as_secs()));
+            self.edge.tls.as_ref().map(|tls| since_1970(tls.expiry()).as_secs());
+        cx.process.authority_expiry_s = self
+            .edge
+            .tls
+            .as_ref()
+            .and_then(|tls| Some(since_1970(tls.authority_expiry()?).as_secs()));
         cx.requests.sweep(cx.now);
+        self.edge.own_clients.tick(cx);
+        self.edge.sidecars_clients.tick();
         cx.process.revoked =
-            self.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
+            self.edge.tls.as_ref().map(|tls| tls.revoked().in_file()).unwrap_or_default();
     }
 
     /// Ends a process that has gone back in time, before anything of this round is sent or stored.
@@ -138,7 +144,11 @@ impl EventLoop {
         if let Some(peer) = pulses.known_later_by {
             let error = NodeError::Reverted(host.cx.membership.name_of(peer).into());
             // The record went back too, and would have the next process believed.
-            return self.keep_resume_record(None).and(Err(error));
+            self.keep_resume_record(None)?;
+            if self.votes.take().is_some() {
+                self.cache.set_votes_aside().map_err(VoteLogError::Io)?;
+            }
+            return Err(error);
         }
         for (peer, opening) in pulses.take_openings(&host.cx) {
             self.endpoint.set_opening(peer, opening);
@@ -146,13 +156,25 @@ impl EventLoop {
         Ok(())
     }
 
-    /// `told` is how many revoked names the host knows of.
-    fn pass_on_revocations(&mut self, told: &mut usize) {
-        let Some(revoked) = self.tls.as_ref().map(Tls::revoked) else { return };
+    #[inline]
+    fn check_introductions(&mut self) {
+        if let Edge { tls: Some(tls), sidecars_clients, host, .. } = &mut self.edge {
+            sidecars_clients.poll(tls, &mut host.cx);
+        }
+    }
+
+    /// `told` is how many revoked names the host knows of. A node ends if its own is among them, since no
+    /// peer could tell it of its removal.
+    fn pass_on_revocations(&mut self, told: &mut usize) -> Result<(), NodeError> {
+        let Some(revoked) = self.edge.tls.as_ref().map(Tls::revoked) else { return Ok(()) };
         let count = revoked.count();
         if std::mem::replace(told, count) != count {
+            if revoked.contains(&self.member.name) && self.phase == Phase::Serving {
+                return Err(TlsError::Revoked(self.member.name.clone()).into());
+            }
             self.edge.host.on_revoked(revoked.tenants());
         }
+        Ok(())
     }
 
     /// Says whether there may be more.
@@ -204,6 +226,9 @@ impl EventLoop {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send(to, envelope) => {
+                    for first in self.edge.own_clients.ahead_of(&envelope, to, &self.edge.host.cx) {
+                        self.endpoint.send(to, &first);
+                    }
                     self.edge.heartbeats.on_sent(to);
                     self.endpoint.send(to, &envelope);
                     let Edge { pulses, host, .. } = &mut self.edge;
@@ -224,8 +249,8 @@ impl EventLoop {
         self.edge.host.cx.effects = effects;
         self.votes.iter_mut().for_each(VoteWriter::flush);
         self.save_new_places();
-        self.save_location();
-        self.auditor.save(&mut self.edge.host.cx, self.tls.as_ref(), &self.cache);
+        self.tidy_after_catching_up();
+        self.auditor.save(&mut self.edge.host.cx, self.edge.tls.as_ref(), &self.cache);
         Ok(())
     }
 
@@ -243,12 +268,13 @@ impl EventLoop {
         Ok(self.resume.as_ref().map_or(Ok(()), |file| file.keep(record))?)
     }
 
-    /// A folder stops counting as a copy once its acceptor votes.
-    fn save_location(&mut self) {
+    /// Once its acceptor votes, a folder stops counting as a copy, and needs no votes that were set aside.
+    fn tidy_after_catching_up(&mut self) {
         let host = &self.edge.host;
         let is_due = host.voter_in().is_some() && host.cx.membership.format >= LogFormat::V5;
-        if let Some(location) = self.unsaved_location.take_if(|_| is_due) {
-            self.cache.keep_location(location);
+        if is_due && !std::mem::replace(&mut self.has_caught_up, true) {
+            self.unsaved_location.take().into_iter().for_each(|it| self.cache.keep_location(it));
+            self.cache.discard_reverted_votes();
         }
     }
 
@@ -292,10 +318,10 @@ impl EventLoop {
     }
 
     fn snapshot(&mut self) -> Snapshot {
-        let Edge { host, gauges, .. } = &mut self.edge;
+        let Edge { host, gauges, tls, .. } = &mut self.edge;
         gauges.read(&mut host.cx.process);
         let mut status = host.status();
-        if self.tls.is_some() {
+        if tls.is_some() {
             // Anybody may read this over HTTP.
             status.planner.iter_mut().for_each(|planner| planner.hide_paths());
         }
@@ -307,7 +333,7 @@ impl EventLoop {
             status,
             traffic: self.endpoint.traffic(),
             requests: host.cx.requests.clone(),
-            tls: self.tls.clone(),
+            tls: tls.clone(),
             state_limit_bytes: Some(host.cx.settings.state_limit_bytes).filter(|&it| it < u64::MAX),
         }
     }

@@ -88,6 +88,10 @@ pub enum Message {
         own: Pulse,
         echo: Option<Pulse>,
     },
+    /// From a sidecar's driver to a server's, from format 5: the proof that a client has called it.
+    Introduction(Bytes),
+    /// The other way: introduce every client again.
+    AskIntroductions,
 }
 
 /// A message between two leader nodes whose own link is down. Other servers pass it on.
@@ -156,6 +160,7 @@ impl Message {
                 | Message::Log(LogInquiry::Ask { .. })
                 | Message::Hello
                 | Message::Fingerprint(_)
+                | Message::Introduction(_)
                 | Message::Mark { .. }
                 | Message::MarkReceipt { .. }
         )
@@ -184,6 +189,7 @@ impl Message {
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
             Message::Fingerprint(_) | Message::LaterFormat(_) | Message::RollCall => false,
             Message::Pulse { .. } => false,
+            Message::Introduction(_) | Message::AskIntroductions => true,
             // Most links of a large cluster thus need only one connection.
             Message::FanOut(_) | Message::BulkyPong(_) => true,
         }
@@ -299,6 +305,9 @@ pub enum ToLeader {
     Present(Presence),
     /// From a server, since format 5: the machine that it runs on.
     RunsOn(crate::HostId),
+    /// From a voter that holds a late proposal, since format 5: answer if you lead `ballot`, and know
+    /// that the log is committed this far.
+    Verify { ballot: Ballot, ticket: Ticket, committed: Slot },
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.
@@ -455,6 +464,11 @@ pub enum ToAcceptor {
     Enrol { ballot: Ballot, roster: Roster, committed: Slot, voters: Vec<NodeId> },
     /// From a would-be leader, before any `Prepare`: `ballot` takes the word for your disk.
     Believe { ballot: Ballot, incarnation: Incarnation },
+    /// From the leader, in answer to [`ToLeader::Verify`].
+    Verified { ballot: Ballot, ticket: Ticket },
+    /// Since format 5, asks for whole votes that another acceptor has listed. The answer leaves out
+    /// those that this one has not checked since it started.
+    FetchChecked { asker: Role, ticket: Ticket, slots: Vec<Slot> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
