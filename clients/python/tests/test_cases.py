@@ -52,10 +52,14 @@ class Player:
                 self.lease.release()
             case ["delete_all", path]:
                 files.delete(path, recursive=True)
+            case ["break_all", path]:
+                files.delete(path, recursive=True, break_leases=True)
             case ["set_trash", volume, seconds]:
                 files.set_trash(volume, int(seconds))
             case ["stop_collecting", volume]:
                 files.set_collection(volume, False)
+            case ["abandon_collecting", volume]:
+                files.set_collection(volume, False, force=True)
             case [method, *paths]:
                 getattr(files, method)(*paths)
 

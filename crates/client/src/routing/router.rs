@@ -9,12 +9,12 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use gridlog_metadata::api::{Op, txn_width};
-use gridlog_protocol::{PartitionId, Route, Time, codec};
+use gridlog_protocol::{LogFormat, PartitionId, Route, Time, codec};
 
 use super::counts::Event;
 use super::destination::{self, Needs};
 use super::operation::{is_outcome, op_of};
-use super::{Granted, Operation, RouteCache, Step};
+use super::{Operation, RouteCache, Step};
 use crate::core::{Diverted, Layer, OnDone, Session};
 use crate::{Call, Failure, Full, Token};
 
@@ -37,8 +37,8 @@ pub struct Router {
     command: Vec<u8>,
     /// See [`Operation::rerouting`].
     reroutes: bool,
-    /// See [`Operation::within`].
-    pub(crate) granted: Granted,
+    /// Its certificate says [where an operation may search](Operation::within).
+    pub(crate) cluster: Option<Box<crate::Cluster>>,
 }
 
 /// The one partition to which the first attempt at `op` goes, if that is all there is to sending it.
@@ -57,6 +57,10 @@ pub(crate) fn first_route(cache: &RouteCache, op: Op<'_>) -> Option<PartitionId>
         route => route,
     };
     if let Route::One(partition) = route { Some(partition) } else { None }
+}
+
+pub(crate) fn may_need_stand_in(op: Op<'_>, format: impl FnOnce() -> Option<LogFormat>) -> bool {
+    op.steps().any(|step| step.needs_format_5()) && format() < Some(LogFormat::V5)
 }
 
 impl Layer for Router {
@@ -79,7 +83,7 @@ impl Router {
         session.divert(|token, outcome| token > MAX_TOKEN || !outcome.map_or(true, is_outcome));
         let (operations, vacant, fresh, ready, paused, command) = Default::default();
         let reroutes = session.options().retry_refusals;
-        Router { cache, operations, vacant, fresh, ready, paused, command, reroutes, granted: None }
+        Router { cache, operations, vacant, fresh, ready, paused, command, reroutes, cluster: None }
     }
 
     /// The operations that are unfinished, whether or not they have a request in the session.
@@ -102,6 +106,9 @@ impl Router {
             _ if op.is_about_layout() || op.width() > 1 && !matches!(op, Op::Txn { .. }) => {
                 self.submit_slowly(session, &command, token)
             }
+            _ if op.steps().any(|step| step.needs_format_5()) => {
+                self.submit_slowly(session, &command, token)
+            }
             _ => self.submit_encoded(session, op.route(), op.is_read(), &command, token),
         };
         self.command = command;
@@ -109,7 +116,7 @@ impl Router {
     }
 
     /// For a caller that has encoded the operation, and knows its [`Op::route`] and
-    /// [`Op::is_read`]. It must be a `txn` or one position wide, and not about the layout.
+    /// [`Op::is_read`]. It must be a `txn` or one position wide, not about the layout, and known in format 4.
     #[inline]
     pub fn submit_encoded(
         &mut self,
@@ -162,7 +169,9 @@ impl Router {
             self.on_diverted(diverted);
         }
         while let Some((token, command)) = self.fresh.pop() {
+            let needs_stand_in = may_need_stand_in(op_of(&command), || session.format());
             let operation = Operation::encoded(command, now + session.options().timeout);
+            let operation = if needs_stand_in { operation.with_stand_in() } else { operation };
             let index = self.insert(token, operation.rerouting(self.reroutes));
             self.ready.push_back(index);
         }
@@ -214,7 +223,8 @@ impl Router {
             self.operations.push(None);
             self.operations.len() - 1
         });
-        self.operations[index] = Some((token, operation.within(self.granted.clone())));
+        let granted = self.cluster.as_ref().and_then(|it| it.granted());
+        self.operations[index] = Some((token, operation.within(granted)));
         index
     }
 
