@@ -31,7 +31,7 @@ in several. Each was memory that was not counted, was counted at less than it to
 ## What it added to the interfaces
 
 No limiter is new. `Costs::reserved_bytes` is, because `size_bytes` cannot tell memory that is taken from memory that is promised, and only the first may use up the grace.
-The part `Reclaiming` is new because a state machine has no timer and does not know the resident size. All its methods have defaults, and none changes a result.
+The part `Reclaiming` is new because a state machine cannot free its own partition, and does not know the resident size. All its methods have defaults, and none changes a result.
 
 ## The test of the kind
 

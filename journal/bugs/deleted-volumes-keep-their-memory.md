@@ -6,10 +6,14 @@
 
 **Cause.** The note of where a lease went outlived its volume, was not counted, and kept its whole partition in memory.
 
-**Fix.** The notes are counted. A partition that has nothing else is [dormant](../one-count-of-memory.md). A deleted volume's notes are dropped once they are one to two hours old.
-They are in no digest and decide no command, so this needs no format.
+**Fix, in part.** The notes are counted, and a partition that has nothing else is [dormant](../one-count-of-memory.md). The case's 20,000 jobs are now counted as 3.4 MiB,
+and the process grows by 4 MiB over the last 15,000.
 
-**Test.** The fault case of this name, `notes_last_for_an_hour_and_then_give_back_all_their_memory` and `the_departures_of_leases_are_counted_and_expire_only_once_their_volume_is_gone`.
+**What remains.** A note is still freed only when 256 newer ones in its partition displace it, so enough such jobs fill a small shard.
+A first try dropped a deleted volume's notes after an hour. That was wrong: the Go and Python clients renew through a lease's first path for as long as they hold it,
+so a live lease would have been reported lost. Freeing a note safely needs word from the lease's new holder that it has ended.
 
-**Cost.** A holder that does not use its lease for over an hour after such a rename, and whose old volume is deleted, gets `lease_lost` at the old path.
-The note has no end of the lease to go by. A restart begins the hour again.
+**Test.** The fault case of this name, and `the_departure_of_a_lease_is_counted_and_leaves_its_partition_dormant`.
+`a_deleted_volume_keeps_nothing_once_its_leases_have_ended` is expected to fail.
+
+**Cost.** Each request for a dormant partition restores it, and is charged for that.

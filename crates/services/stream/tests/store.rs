@@ -298,6 +298,11 @@ fn a_certificate_covers_the_streams_of_its_volumes() {
         permits(Some(&acme), &Route::One(PartitionId(1)), &request)
     };
     assert!(may_list("acme") && !may_list("") && !may_list("acm"));
+    for op in [Op::Forget, Op::CountDeleted] {
+        let route = Route::One(PartitionId(1));
+        let may = |stream| permits(Some(&acme), &route, &codec::encode(&Request { stream, op }));
+        assert_eq!(["acme", "", "other", "acme/x"].map(may), [true, false, false, false]);
+    }
 }
 
 /// Replicas compare digests, and a restore checks the recorded one. So the chunks' size, the hashes,

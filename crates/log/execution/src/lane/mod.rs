@@ -40,7 +40,6 @@ use self::audit::{Checksums, ShardPartitions};
 pub use self::defer::ReadLimits;
 pub use self::read::Leftovers;
 pub use self::reclaim::Compaction;
-use self::reclaim::Expiry;
 pub use self::share::lane_of;
 use self::upcoming::Upcoming;
 use crate::budget::Cost;
@@ -100,7 +99,6 @@ pub struct Lane<S> {
     pub(crate) swept: u64,
     /// The partitions that dropped a part of their snapshots before they were installed.
     pub(crate) shrunk_in_load: Vec<PartitionId>,
-    pub(crate) expiry: Expiry,
     pub(crate) feed_limit: FeedLimit,
     pub(crate) feed_page_cost: Cost,
     /// How much has been recorded for the change feed since it was last trimmed.
@@ -136,7 +134,6 @@ impl<S: StateMachine> Lane<S> {
             departed: Vec::new(),
             swept: 0,
             shrunk_in_load: Vec::new(),
-            expiry: Expiry::default(),
             feed_limit: FeedLimit::new(DEFAULT_FEED_BYTES, config.count),
             feed_page_cost: DEFAULT_FEED_PAGE_COST,
             untrimmed_bytes: 0,
@@ -311,7 +308,6 @@ impl<S: StateMachine> Lane<S> {
     fn keep_time(&mut self, before_ms: u64, before_wall_ms: u64, out: &mut Output) {
         let (slot, now_ms) = (self.global.slot(), self.global.log_ms());
         self.sweep(now_ms - before_ms);
-        self.expire_notes();
         let crosses = |from, to| from / STATE_HASH_INTERVAL_MS != to / STATE_HASH_INTERVAL_MS;
         if crosses(before_ms, now_ms) {
             self.global.watches.expire(now_ms);

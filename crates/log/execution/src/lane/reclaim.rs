@@ -1,26 +1,12 @@
 //! Takes back memory that is of no more use. Each replica does so at its own times, so none of it
 //! changes a result.
 
-use gridlog_protocol::{PartitionId, Position, StateMachine};
+use gridlog_protocol::{PartitionId, StateMachine};
 
 use super::Lane;
 
 /// Each partition's results are swept once in this much log time.
 pub(super) const SWEEP_INTERVAL_MS: u64 = 1000;
-/// A state machine's notes [expire](gridlog_machine::parts::Reclaiming::expire) after one or two of these.
-const EXPIRY_INTERVAL_MS: u64 = 3_600_000;
-/// How many partition IDs one slot visits for that.
-const EXPIRIES_PER_SLOT: u32 = 64;
-
-/// The progress of the hourly pass over the state machines' notes.
-#[derive(Default)]
-pub(crate) struct Expiry {
-    /// The log time and the position at which the last pass began, which the next goes by.
-    mark: Option<(u64, Position)>,
-    through: Position,
-    /// The partition IDs below this have yet to be visited.
-    left: u32,
-}
 
 /// How far a pass of [`Lane::compact`] has come. The default is its start.
 #[derive(Default)]
@@ -63,34 +49,6 @@ impl<S: StateMachine> Lane<S> {
         }
         if self.partitions.len() < self.partitions.capacity() / 4 {
             self.partitions.shrink_to(self.partitions.len() * 2);
-        }
-    }
-
-    /// Does one slot's share of the pass that drops old notes.
-    pub(super) fn expire_notes(&mut self) {
-        let now = (self.global.log_ms(), self.global.last_position());
-        let (marked_ms, marked) = *self.expiry.mark.get_or_insert(now);
-        if now.0 >= marked_ms + EXPIRY_INTERVAL_MS && self.expiry.left == 0 {
-            self.expiry = Expiry { mark: Some(now), through: marked, left: 1 << u16::BITS };
-        }
-        let end = self.expiry.left;
-        self.expiry.left = end.saturating_sub(EXPIRIES_PER_SLOT);
-        let (slot, through) = (self.global.slot(), self.expiry.through);
-        for id in (self.expiry.left..end).map(|id| PartitionId(id as u16)) {
-            let has_state = self.partitions.contains_key(&id)
-                || self.vacancies.get(&id).is_some_and(|it| it.dormant.is_some());
-            if has_state && self.is_live(id) {
-                let partition = self.occupy(id);
-                let before = partition.machine.size_bytes();
-                (S::PARTS.reclaiming.expire)(&mut partition.machine, through);
-                if partition.machine.size_bytes() < before {
-                    partition.changed = partition.changed.max(slot);
-                }
-                if let Some(vacancy) = partition.as_vacancy() {
-                    self.partitions.swap_remove(&id);
-                    self.vacancies.insert(id, vacancy);
-                }
-            }
         }
     }
 

@@ -4,12 +4,11 @@ use std::io;
 
 use gridlog_execution::Snapshot;
 use gridlog_machine::parts::{Parts, Reclaiming};
-use gridlog_protocol::{Moment, PartitionId, Position, ShardId, StateMachine};
+use gridlog_protocol::{Moment, PartitionId, ShardId, StateMachine};
 
 use crate::harness::{Cluster, OWNER, Reply, Write, lanes, one};
 
 const ID: PartitionId = PartitionId(1);
-const HOUR_MS: u64 = 3_600_000;
 
 /// A command's first byte becomes its contents. It notes the position of the last, which only a query shows.
 #[derive(Clone)]
@@ -59,10 +58,6 @@ impl Reclaiming for Noting {
     fn is_dormant(&self) -> bool {
         self.contents < 2
     }
-
-    fn expire(&mut self, position: Position) {
-        self.note *= u64::from(self.note > position.0);
-    }
 }
 
 /// Writes to a thousand partitions, and has the results swept.
@@ -106,22 +101,6 @@ fn a_dormant_partition_takes_little_and_keeps_its_digest_and_answers_through_a_r
     assert_eq!(
         (read(&mut cluster), cluster.lanes[0].digest()),
         (Reply::Result(vec![1, 1]), digest)
-    );
-}
-
-#[test]
-fn notes_last_for_an_hour_and_then_give_back_all_their_memory() {
-    let mut cluster = Cluster::new(1, 1);
-    set_all(&mut cluster, 0);
-    let saved = cluster.slot();
-    for has_note in [1, 0] {
-        cluster.tick(HOUR_MS);
-        (0..1024).for_each(|_| cluster.tick(0));
-        assert_eq!(read(&mut cluster), Reply::Result(vec![0, has_note]));
-    }
-    assert_eq!(
-        (cluster.lanes[0].size_bytes(), cluster.lanes[0].changed_since(saved).len()),
-        (0, 1000)
     );
 }
 

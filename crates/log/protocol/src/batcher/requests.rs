@@ -65,7 +65,12 @@ impl Batcher {
             let (before, batch) = (self.writes.broadcasts, self.writes.open_number);
             self.watches.on_query(query, &mut self.writes, cx);
             if self.writes.broadcasts > before {
-                self.admission.charge(from.principal, &self.bill_for_broadcasts(1), batch, cx.now);
+                self.admission.charge(
+                    from.principal,
+                    &self.bill_for_broadcasts(1, cx),
+                    batch,
+                    cx.now,
+                );
             }
         }
         let bill = bill?;

@@ -326,10 +326,6 @@ impl Reclaiming for Spy {
         self.namespace.is_dormant()
     }
 
-    fn expire(&mut self, position: Position) {
-        Reclaiming::expire(&mut self.namespace, position);
-    }
-
     fn compact(&mut self, cursor: &[u8], budget_bytes: &mut u64) -> Option<Vec<u8>> {
         self.namespace.compact(cursor, budget_bytes)
     }

@@ -3,9 +3,6 @@
 //! **Invariant: a volume's home partition takes part in every rename that may take a lease out of it.** It
 //! notes where that went, and the holder then searches there too.
 
-use std::collections::BTreeSet;
-use std::ops::ControlFlow;
-
 use gridlog_machine::{Moment, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,7 +12,7 @@ use super::{Namespace, format_3};
 use crate::api::{Answer, Departure, HeldLease, MAX_PATH_BYTES, partition_of, volume_of};
 use crate::hidden::is_hidden;
 use crate::path::Path;
-use crate::store::{DirectoryId, Names};
+use crate::store::Names;
 
 /// A home remembers this many pairs of volumes.
 const REMEMBERED: usize = 256;
@@ -23,7 +20,7 @@ const REMEMBERED: usize = 256;
 const MOST_ENTRIES_EXAMINED: u64 = 256;
 
 /// The latest departure for each pair of volumes, the oldest first. A source is known by the hash of its
-/// name. It outlives a deleted volume until it is an hour old, and no write's result depends on it.
+/// name. It outlives a deleted volume, and no write's result depends on it.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departures(Vec<(u64, Departure)>);
 
@@ -64,21 +61,6 @@ impl Namespace {
             all.drain(..all.len().saturating_sub(REMEMBERED - 1));
             all.push((source, Departure { volume: to.into(), at }));
         }
-    }
-
-    /// Drops the departures up to `position` whose sources have been deleted.
-    pub(super) fn forget_departures(&mut self, position: Position) {
-        if self.departures.0.is_empty() {
-            return;
-        }
-        let mut volumes = BTreeSet::new();
-        _ = self.store.directory(DirectoryId::ROOT).entries.scan_from(b"", |name, _| {
-            volumes.insert(xxh3_64(name));
-            ControlFlow::<()>::Continue(())
-        });
-        let all = &mut self.departures.edit().0;
-        all.retain(|(source, it)| it.at > position || volumes.contains(source));
-        all.shrink_to_fit();
     }
 
     /// A token is a position, so no departure before it can have taken its lease.

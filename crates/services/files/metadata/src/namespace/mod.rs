@@ -333,10 +333,6 @@ impl Reclaiming for Namespace {
         self.store.size_bytes() == 0 && self.layout.is_empty() && self.digest() == 0
     }
 
-    fn expire(&mut self, position: Position) {
-        self.forget_departures(position);
-    }
-
     fn compact(&mut self, cursor: &[u8], budget_bytes: &mut u64) -> Option<Vec<u8>> {
         self.store.relocate(cursor, budget_bytes)
     }
