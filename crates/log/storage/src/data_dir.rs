@@ -367,7 +367,31 @@ impl DataDir {
 
     fn write_identity(&self, identity: &Identity, format: LogFormat) -> io::Result<()> {
         let bytes = &identity_in(format).encode(identity)[..];
-        self.fs.replace_files(&[(IDENTITY_FILE, bytes), (IDENTITY_COPY_FILE, bytes)])
+        match self.fs.replace_files(&[(IDENTITY_FILE, bytes), (IDENTITY_COPY_FILE, bytes)]) {
+            Err(error) if is_out_of_space(&error) && self.overwrite_identity(bytes)? => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Writes over each of the identity's files in turn, which needs no room. A power cut may ruin the
+    /// one that is being written, so this does nothing unless both are sound.
+    fn overwrite_identity(&self, bytes: &[u8]) -> io::Result<bool> {
+        // The first file goes last, since it alone shows whether the format has been raised.
+        let names = [IDENTITY_COPY_FILE, IDENTITY_FILE];
+        for name in names {
+            if !self
+                .read(name)?
+                .is_some_and(|it| it.len() == bytes.len() && format_of(&it).is_some())
+            {
+                return Ok(false);
+            }
+        }
+        for name in names {
+            let file = self.fs.open(name)?;
+            file.write_at(0, bytes)?;
+            file.sync()?;
+        }
+        Ok(true)
     }
 }
 

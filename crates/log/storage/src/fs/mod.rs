@@ -64,6 +64,15 @@ pub trait Fs: Clone + Send + Sync + 'static {
     /// How much more the disk can take.
     fn free_bytes(&self) -> io::Result<u64>;
 
+    /// Asks that the files which are made here from now on be overwritten in place, and so need no
+    /// more room for that. Most file systems do so anyway, and some cannot.
+    fn overwrite_in_place(&self) {}
+
+    /// Whether this file was made before that took effect, so that a new one would do better.
+    fn is_copied_on_write(&self, _name: &str) -> bool {
+        false
+    }
+
     /// The whole of a small file, if it exists.
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         match self.open(name) {
@@ -121,6 +130,22 @@ pub trait File: Send + Sync + 'static {
 
     /// Waits for a passing fault to end, before a read that failed is tried again.
     fn pause_before_retry(&self);
+
+    /// Waits a while after a write has found no room. Says whether to try again.
+    fn wait_for_room(&self) -> bool {
+        false
+    }
+
+    /// Writes over bytes that the file already has. That needs room only where blocks are copied on
+    /// write, and then waits for it. Unlike a sync, a write that was refused can be repeated.
+    fn overwrite(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        loop {
+            match self.write_at(offset, bytes) {
+                Err(error) if is_out_of_space(&error) && self.wait_for_room() => {}
+                outcome => return outcome,
+            }
+        }
+    }
 
     /// Hints that what has been synced will not be read soon, and need not stay in memory.
     fn evict(&self) {}

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, IFlags, RenameFlags, ioctl_getflags, ioctl_setflags, renameat_with};
 use rustix::io::Errno;
 
 use super::{File, Fs};
@@ -169,6 +169,23 @@ impl Fs for RealFs {
         let disk = rustix::fs::statvfs(&*self.path)?;
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
+
+    /// Only btrfs has this flag, which new files inherit.
+    fn overwrite_in_place(&self) {
+        if let Ok(folder) = fs::File::open(&self.path)
+            && let Ok(flags) = ioctl_getflags(&folder)
+            && !flags.contains(IFlags::NOCOW)
+        {
+            _ = ioctl_setflags(&folder, flags | IFlags::NOCOW);
+        }
+    }
+
+    fn is_copied_on_write(&self, name: &str) -> bool {
+        let has_flag = |path: &Path| {
+            Some(ioctl_getflags(fs::File::open(path).ok()?).ok()?.contains(IFlags::NOCOW))
+        };
+        has_flag(&self.path) == Some(true) && has_flag(&self.path.join(name)) == Some(false)
+    }
 }
 
 impl File for RealFile {
@@ -208,6 +225,14 @@ impl File for RealFile {
     fn pause_before_retry(&self) {
         let pause = self.pauses.lock().expect("nothing panics under it").take(Instant::now());
         std::thread::sleep(pause);
+    }
+
+    fn wait_for_room(&self) -> bool {
+        tracing::error!(
+            "the disk is full, and copies blocks on write; waiting until it has some room"
+        );
+        std::thread::sleep(RETRY_PAUSE);
+        true
     }
 
     #[cfg(target_os = "linux")]

@@ -216,7 +216,7 @@ impl<F: File> Segment<F> {
         if offset < self.manifest.end {
             return Ok(());
         }
-        self.file().write_at(offset, &vec![0; (self.size_bytes - offset) as usize])
+        self.file().overwrite(offset, &vec![0; (self.size_bytes - offset) as usize])
     }
 
     /// A segment that takes no more records.
@@ -365,7 +365,7 @@ impl<F: File> Segment<F> {
         page.resize(page_bytes, 0);
         self.marks.reverse();
         self.mark_is_durable = false;
-        self.file().write_at(offset, &page)
+        self.file().overwrite(offset, &page)
     }
 
     fn push(&mut self, entry: &Entry) -> Place {
@@ -384,7 +384,7 @@ impl<F: File> Segment<F> {
     }
 
     fn write_staged(&mut self) -> io::Result<()> {
-        self.file().write_at(self.manifest.end, &self.staged)?;
+        self.file().overwrite(self.manifest.end, &self.staged)?;
         self.manifest.end += self.staged.len() as u64;
         self.staged.clear();
         Ok(())

@@ -51,6 +51,7 @@ impl<F: Fs> Spares<F> {
             defers_syncs,
             has_unsynced_names,
         };
+        spares.fs.overwrite_in_place();
         for number in Name::Spare.numbers(&spares.fs)? {
             spares.add(Name::Spare.numbered(number))?;
             spares.last_number = number;
@@ -163,7 +164,7 @@ impl<F: Fs> Spares<F> {
             return Ok(());
         };
         let file = self.fs.open(&spare.name)?;
-        file.write_at(0, &vec![0; page_bytes as usize])?;
+        file.overwrite(0, &vec![0; page_bytes as usize])?;
         file.sync()
     }
 
@@ -186,6 +187,10 @@ impl<F: Fs> Spares<F> {
     }
 
     fn add(&mut self, name: String) -> io::Result<()> {
+        // Such a file holds no room for the log.
+        if self.fs.is_copied_on_write(&name) {
+            return self.fs.remove(&name);
+        }
         self.files.push(Spare { size_bytes: self.fs.open(&name)?.size()?, name, unsynced: None });
         self.arrange();
         Ok(())

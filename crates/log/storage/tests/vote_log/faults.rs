@@ -422,3 +422,13 @@ fn segments_grow_with_what_is_untrimmed_though_most_of_that_is_padding() {
     let files = fs.folder("votes").unwrap().list().unwrap();
     assert!(files.len() < 14, "{files:?}");
 }
+
+#[test]
+fn a_retracted_vote_stays_away_while_segments_are_begun_and_recycled() {
+    let fs = formatted();
+    let (mut log, _) = open(&fs);
+    let mut records = vec![vote(100, 1, 900), vote(1, 1, 900), Record::Retract(Slot(100))];
+    records.extend((2..8).flat_map(|slot| [vote(slot, 1, 900), trim(slot)]));
+    records.chunks(1).for_each(|record| _ = write(&mut log, record));
+    assert_eq!(contents(&fs), model(&records));
+}

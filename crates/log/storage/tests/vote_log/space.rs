@@ -109,3 +109,12 @@ fn the_log_leaves_room_for_a_replicas_file_that_is_larger_than_itself() {
     // One that can never fit does not keep the log full.
     fill(20 * CAPACITY_BYTES);
 }
+
+#[test]
+fn a_write_waits_for_room_on_a_full_disk_that_copies_on_write() {
+    let fs = formatted();
+    let (mut log, _) = open(&fs);
+    fs.refuse_overwrites(3);
+    assert!(synced(&write(&mut log, &[vote(1, 1, 10)])));
+    assert_eq!(contents(&fs), model(&[vote(1, 1, 10)]));
+}

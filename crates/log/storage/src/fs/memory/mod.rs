@@ -41,6 +41,8 @@ struct Disk {
     durable_names: Names,
     unsynced_names: Vec<Relink>,
     capacity_bytes: Option<u64>,
+    /// How many more waits pass until an overwrite finds room.
+    waits_for_room: u64,
     /// How many more changes succeed.
     fuse: Option<u64>,
     /// How many more syncs of files succeed before one fails.
@@ -136,6 +138,11 @@ impl MemFs {
     /// Limits the total size of the files. It may be less than they take already.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         lock(&self.disk).capacity_bytes = bytes;
+    }
+
+    /// Makes it a full disk that copies on write: it refuses every write until a writer has waited so often.
+    pub fn refuse_overwrites(&self, waits: u64) {
+        lock(&self.disk).waits_for_room = waits;
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -278,6 +285,9 @@ impl File for MemFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut disk = lock(&self.disk);
         disk.burn()?;
+        if disk.waits_for_room > 0 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let room = self.size()?.saturating_add(disk.free_bytes()).saturating_sub(offset);
         let fits = &bytes[..(bytes.len() as u64).min(room) as usize];
         if !fits.is_empty() {
@@ -304,6 +314,11 @@ impl File for MemFile {
     }
 
     fn pause_before_retry(&self) {}
+
+    fn wait_for_room(&self) -> bool {
+        let waits = &mut lock(&self.disk).waits_for_room;
+        waits.checked_sub(1).inspect(|&left| *waits = left).is_some()
+    }
 }
 
 impl Disk {
