@@ -16,6 +16,9 @@ use gridlog_protocol::NodeId;
 use gridlog_protocol::wire::status::Status;
 use gridlog_storage::{DataDir, checkpoint};
 use gridlog_transport::handshake::{Rejection, WireError};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::{NodeError, Options, REPLICA_FOLDER};
 
@@ -123,6 +126,7 @@ fn ask_nodes(config: &Config, name: &str) -> Result<Survey, NodeError> {
     let cluster = Cluster::with_tls(config, tls);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let survey = runtime.block_on(survey_patiently(config, &cluster));
+    let frozen = survey.as_ref().ok().and_then(|it| runtime.block_on(find_frozen_node(it)));
     // A name lookup that hangs must not be waited for.
     runtime.shutdown_background();
 
@@ -132,7 +136,7 @@ fn ask_nodes(config: &Config, name: &str) -> Result<Survey, NodeError> {
         let error = status.as_ref().err().filter(|error| is_refusal(error))?;
         Some(format!("{} is running, but: {error}", member.name))
     });
-    match refusal {
+    match refusal.or(frozen.map(|it| format!("{it} accepts connections, but does not answer"))) {
         Some(cause) if !has_seen_an_election(&survey) => Err(cannot_ask(cause)),
         _ => Ok(survey),
     }
@@ -150,6 +154,21 @@ async fn survey_patiently(config: &Config, cluster: &Cluster) -> Result<Survey, 
         }
     }
     admin::status(cluster).await
+}
+
+/// A node that timed out though its process is there. A machine that is down times out too.
+async fn find_frozen_node(survey: &Survey) -> Option<String> {
+    let mut calls = JoinSet::new();
+    for NodeReport { member, status } in survey.nodes.values() {
+        if matches!(status, Err(admin::Error::TimedOut)) && !has_seen_an_election(survey) {
+            let (name, address) = (member.name.clone(), member.address.clone());
+            calls.spawn(async move {
+                let call = timeout(admin::PATIENCE, TcpStream::connect(address)).await;
+                matches!(call, Ok(Ok(_))).then_some(name)
+            });
+        }
+    }
+    calls.join_all().await.into_iter().flatten().min()
 }
 
 /// Whether a node that may be of this cluster is up, and would not answer.
