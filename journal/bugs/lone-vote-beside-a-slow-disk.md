@@ -1,6 +1,6 @@
 # lone-vote-beside-a-slow-disk
 
-This is what [lone-vote-behind-a-bad-link](lone-vote-behind-a-bad-link.md) had left where disks are slow. The outage used to last as long as the fault. It now ends by itself, but [too late](#what-is-still-open), so the bug is open.
+This is what [lone-vote-behind-a-bad-link](lone-vote-behind-a-bad-link.md) had left where disks are slow. The outage used to last as long as the fault. It then ended by itself, but [too late](#shorter-waits).
 
 **How it showed.** An independent review scripted that fault beside slow disks. One acceptor of three had the only vote for a large value, and could not send it to the proxy leader. Another's syncs took 1 s.
 No term opened in the 150 s that were tried, and one did once the link was mended. With syncs of 300 ms at both other acceptors, it took a minute or more. Syncs of 50 ms did no such harm. Nothing was lost.
@@ -30,12 +30,13 @@ And a proxy that lags gets slots as a last resort only once the others have had 
 **Cost.** If another acceptor's disk hangs during that campaign, the leader turns back to the holder after 10 s, and not after one timeout.
 If the links of every proxy leader lag beside a slow disk, the leader waits longer for a slot that is stuck.
 
-## What is still open
+## Shorter waits
 
-The leader waits four rounds of voting for the proxy leader behind the bad link, and as long again for the lone vote. Each round may take two syncs, and [each election takes more](failover-takes-several-syncs.md).
+The leader still waited four rounds of voting for the proxy leader behind the bad link, and as long again for the lone vote. Each round may take two syncs, and [each election takes more](failover-takes-several-syncs.md).
 On real processes, service returned after 6 to 11 s with syncs of 300 ms. With syncs of 1 s it took 12 to 21 s, and sometimes had not returned when the fault ended after 23 s.
 In several of those faults a new session then still got no answer within 20 s, which was not traced.
 
-Shorter waits for a link that is known to lag would help, and have not been tried. Waits that were too short have caused outages on thin links before.
+A value that its proxy reports as still crossing a link is waiting for no disk. So the leader now leaves the disks' delay out of its wait in two cases: the next ballot can do without the vote's holders, or another proxy does better
+and no ballot has yet been taken in vain. That is the wait that quick disks always had. The later, longer waits that thin links need are unchanged.
 
-The script `a_bad_host_beside_a_slow_disk_is_left_within_two_seconds_and_eight_syncs` is expected to fail.
+The script `a_bad_host_beside_a_slow_disk_is_left_within_two_seconds_and_eight_syncs` failed before. The syncs of its two elections remain, as [failover-takes-several-syncs](failover-takes-several-syncs.md).

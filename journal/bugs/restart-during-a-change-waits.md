@@ -25,3 +25,16 @@ has been admitted in the new epoch. That was not built. After a power cut during
 went down after the proposal, or if the second was killed while its disk recorded the change.
 
 **Test.** The script `with_one_acceptor_down_a_second_can_restart_while_a_change_is_undecided`, which is expected to fail.
+
+## Narrowed, with no new rule of voting
+
+A review measured the window at 80 ms, of which 65 passed before the new epoch had partners. Four steps leave little more than a crash within one election.
+
+1. A change [waits](change-ends-a-restarted-acceptors-word.md) while the next election would need a word that ends with the epoch.
+2. The first enrolment of an epoch lists the voters that reported to its election. It used to be empty. The list is only a guess, and the model lets a voter take any. Later terms do not do this,
+   since an acceptor that had merely missed the probe would then cost the others two syncs at each failover.
+3. On SIGTERM a voter stays until no change is undecided, its partners are synced, and each voter of the leader's last list has answered it. That also closes `two-stop-one-returns` for a stop that follows a peer's death within 0.4 s.
+   It leaves at once if it has no leader, and at the usual limit of 2 s in any case. Waiting 0.4 s at every stop would have done too, but a round trip costs a sound grid nothing.
+4. The healer mends the grid before it rebuilds a replica, since only a change that keeps the dead seat has the window. An urgent rebuild thus waits for that change.
+
+The scripts in `crates/log/protocol/tests/scripts/stopping.rs` fail without steps 2 and 3. A planned stop can still end between a change's probe and its proposal.

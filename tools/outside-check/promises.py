@@ -58,7 +58,7 @@ OUTAGES = {
     "serves on slow disks": ("B7 D25", ""),
     "serves beside a thin link": ("D5 D23", ""),
     "serves beside cut links": ("D5 D23", ""),
-    "serves beside a thin link and a slow disk": ("D5 D23", "lone-vote-beside-a-slow-disk"),
+    "serves beside a thin link and a slow disk": ("D5 D23", ""),
     "serves while all replicas fetch": ("D23", ""),
     "serves beside an unheard proxy": ("D23", ""),
     "serves beside a hung disk": ("D5", ""),

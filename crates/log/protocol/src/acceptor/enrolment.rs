@@ -60,6 +60,7 @@ impl Acceptor {
         if self.enrol_if_listed(ballot, roster, cx) {
             self.promise(ballot, roster, cx);
             self.on_progress(Progress { committed, ..Progress::default() }, cx);
+            (self.stopping.voters, self.stopping.enrolled_at) = (voters.clone(), Some(cx.now));
             self.choose_partners(voters, cx);
             if self.voter_in().is_some() && !self.ledger.is_stalled(cx) {
                 cx.send(leader, Message::Leader(ToLeader::Enrolled { ballot }));

@@ -18,6 +18,7 @@ mod recent_votes;
 mod resuming;
 mod short_path;
 mod space;
+mod stopping;
 mod vouching;
 
 use std::time::Duration;
@@ -30,6 +31,7 @@ use self::leader_signs::LeaderSigns;
 use self::ledger::Ledger;
 use self::resuming::Resuming;
 use self::space::Space;
+use self::stopping::Stopping;
 pub(crate) use self::vouching::Word;
 use self::vouching::remember;
 use crate::disk::{DiskEvent, Record, Recovered};
@@ -70,6 +72,7 @@ pub(crate) struct Acceptor {
     offered: Ballot,
     ledger: Ledger,
     resuming: Resuming,
+    stopping: Stopping,
     /// Set from when the disk is formatted until it has durably caught up.
     format: Option<FormatId>,
     history: DiskHistory,
@@ -123,6 +126,7 @@ impl Acceptor {
             next_plea: Time::default(),
             early: Rendezvous::default(),
             late: LateProposals::default(),
+            stopping: Stopping::default(),
             announcements: Pace::default(),
         };
         match word {
@@ -471,6 +475,7 @@ impl Acceptor {
     pub fn on_membership(&mut self, before: Epoch, cx: &mut Context) {
         self.catch_up = None;
         self.early = Rendezvous::default();
+        self.stopping.voters.clear();
         // Partners are of one epoch. In the next, a copy of this disk may be believed without them.
         if self.word_with_partners().is_some() {
             (self.standing, self.vouch) = (Standing::Restarted, None);
@@ -529,6 +534,7 @@ impl Acceptor {
         self.ledger.flush(cx);
         self.announce_votes(cx);
         self.early.poll(cx);
+        self.poll_stop(cx);
     }
 
     fn poll_catch_up(&mut self, cx: &mut Context) {

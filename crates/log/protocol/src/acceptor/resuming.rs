@@ -52,7 +52,11 @@ impl Resuming {
 
     /// Whether the disk names partners, or may still do so because their last change is not yet synced.
     pub fn may_have_partners(&self, cx: &Context) -> bool {
-        self.partners(cx).is_some() || self.last_synced < self.partners_write
+        self.partners(cx).is_some() || !self.are_partners_synced()
+    }
+
+    pub fn are_partners_synced(&self) -> bool {
+        self.last_synced >= self.partners_write
     }
 
     /// The acceptors without which an operator's word does not count. A machine may still vouch for a copy

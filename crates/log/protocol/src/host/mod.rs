@@ -471,6 +471,7 @@ impl<R: ReplicaRole> Host<R> {
             leader.drain(leader.is_in_office(), &mut self.cx);
         }
         self.proxy.iter_mut().for_each(Proxy::drain);
+        self.acceptor.iter_mut().for_each(|acceptor| acceptor.drain(&mut self.cx));
         for conn in self.clients.keys().copied().collect::<Vec<_>>() {
             self.welcome(conn, Tag::UNASKED, None);
         }
@@ -484,6 +485,7 @@ impl<R: ReplicaRole> Host<R> {
         self.draining_since
             .is_some_and(|since| self.cx.now.since(since) > timeouts::least_drain(&self.cx))
             && self.proxy.as_ref().is_none_or(Proxy::is_idle)
+            && self.acceptor.as_ref().is_none_or(Acceptor::is_drained)
             && (!serves_clients || self.clients.is_empty())
     }
 }

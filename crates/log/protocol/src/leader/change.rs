@@ -188,6 +188,10 @@ impl Change {
             return self.wait_for_quorum(cx);
         }
         self.unelectable_since = None;
+        // A new ballot may have dropped that slot, and a full log would not give it out again.
+        if let Phase::Timing { last, .. } = &mut self.phase {
+            *last = term.last().min(*last);
+        }
         if self.slow_heir(self.target).is_none() {
             let began = std::mem::replace(&mut self.advanced, cx.now);
             self.set_next_target(cx.now.since(began), term, cx);

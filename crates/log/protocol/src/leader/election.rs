@@ -356,6 +356,11 @@ impl Roll {
         })
     }
 
+    /// The acceptors that were voters when they reported.
+    pub fn voters(&self) -> impl Iterator<Item = NodeId> {
+        self.reports.iter().filter(|(_, it)| it.standing == Standing::Voter).map(|(&node, _)| node)
+    }
+
     /// Whether there were too few voters, so that restarted disks had to stand in.
     pub fn needed_disks(&self, cx: &Context) -> bool {
         !self.is_quorum(|node| self.reports[&node].standing == Standing::Voter, cx)
@@ -378,6 +383,9 @@ pub(super) struct Campaign {
     pub passed_over: BTreeSet<NodeId>,
     /// Whether it takes those listings after all, because the others have not been enough.
     has_relented: bool,
+    /// Whether to invite a standby if the listings do not come. A node that was itself invited does not,
+    /// or listings that are slow for every node would keep them all inviting each other.
+    pub may_invite: bool,
 }
 
 /// What an inquiry shows of a campaign that has stalled.
@@ -387,6 +395,8 @@ pub(super) enum Outlook {
     SlowDisks,
     /// It does, but another campaign would not, since more acceptors answer by now.
     QuickerQuorum,
+    /// It needs the listings of acceptors that have promised, and still keep that promise.
+    SlowListings,
     /// Too many acceptors are silent, or have refused.
     Hopeless,
 }
@@ -424,22 +434,31 @@ impl Campaign {
             inquiry: None,
             passed_over: BTreeSet::new(),
             has_relented: false,
+            may_invite: true,
         }
     }
 
     /// This only decides how long to wait. An election is won by promises alone.
     pub fn outlook(&self, inquiry: &Probe, cx: &Context) -> Outlook {
         let (Roll { ballot, reports, promised, .. }, grid) = (&self.roll, &cx.membership.grid);
-        let is_syncing = |node| {
+        let keeps_promise = |node| {
             reports.get(&node).zip(inquiry.reports.get(&node)).is_some_and(|(first, now)| {
                 (now.incarnation, now.promised) == (first.incarnation, *ballot)
-                    && now.is_syncing_promise
-                    && !promised.contains_key(&node)
             })
+        };
+        let is_syncing = |node| {
+            keeps_promise(node)
+                && inquiry.reports[&node].is_syncing_promise
+                && !promised.contains_key(&node)
         };
         let will_count =
             |node| self.survey.has_finished(node) || is_syncing(node) && !self.ignores(node);
-        if !grid.is_election_quorum(|node| standing_among(reports, node, will_count)) {
+        let has_promised = |node| keeps_promise(node) && promised.contains_key(&node);
+        if grid.is_election_quorum(|node| {
+            standing_among(reports, node, |it| has_promised(it) && !self.ignores(it))
+        }) {
+            Outlook::SlowListings
+        } else if !grid.is_election_quorum(|node| standing_among(reports, node, will_count)) {
             Outlook::Hopeless
         } else if grid.is_election_quorum(|it| inquiry.standing(it).filter(|_| !is_syncing(it))) {
             Outlook::QuickerQuorum

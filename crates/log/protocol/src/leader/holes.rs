@@ -107,9 +107,14 @@ impl Leader {
         // Later slots may only have caught an earlier sync. But a full disk is not a slow one.
         let voting = Some(self.proxies.best(cx).1).filter(|&delay| delay < FULL_DISK_DELAY);
         let mut wait = (timeout + voting.unwrap_or_default()) * 4;
+        // A value that is still on a link is waiting for no disk.
+        let is_on_link = self.awaits_transit(cx);
         if given.in_transit.is_some() && self.dispensable_holders(cx).is_some() {
             // The vote may never arrive, and the next ballot can do without its holders.
-            return first_since + wait;
+            return first_since + if is_on_link { timeout * 4 } else { wait };
+        }
+        if is_on_link && !is_fit && self.slow_ballots.in_vain(cx) == 0 {
+            return first_since + timeout * 4;
         }
         if self.chosen.is_empty() && is_fit && !self.is_log_full(cx) {
             wait = wait.max(timeout * 20);

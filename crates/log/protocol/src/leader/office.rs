@@ -232,13 +232,14 @@ impl Leader {
     }
 
     /// A campaign that hears nothing for one timeout asks the acceptors why, for another. It goes on
-    /// if it waits only for their disks, since a new ballot would have to wait for new syncs.
+    /// if it waits only for their disks or listings, since a new ballot would have to wait for those again.
     fn poll_campaign(&mut self, cx: &mut Context) {
         let timeout = self.timeout(cx);
         let Some(Election::Campaigning(campaign)) = &mut self.election else { return };
         if campaign.poll(&self.disk_history, cx) {
             return self.take_office(cx);
         }
+        self.active_at = self.active_at.max(campaign.survey.heard);
         if !cx.due(campaign.survey.heard + timeout) {
             return campaign.inquiry = None;
         }
@@ -251,7 +252,9 @@ impl Leader {
         let pause = timeouts::hold_off_after_silent_campaign(cx);
         match campaign.outlook(&inquiry, cx) {
             outlook
-                if campaign.is_passing_over() && (is_overdue || outlook == Outlook::Hopeless) =>
+                if campaign.is_passing_over()
+                    && (is_overdue
+                        || matches!(outlook, Outlook::Hopeless | Outlook::SlowListings)) =>
             {
                 campaign.relent(cx);
                 cx.wake_soon();
@@ -267,6 +270,15 @@ impl Leader {
             _ if is_overdue => {
                 self.invite_next_standby(cx);
                 self.step_down(timeouts::hold_off_after_handover(cx), cx);
+            }
+            // Listings may be the only messages that are too large for this node's link.
+            Outlook::SlowListings => {
+                if std::mem::take(&mut campaign.may_invite) {
+                    self.invite_next_standby(cx);
+                }
+                self.active_at = cx.now;
+                self.obstacle = Some("waiting for acceptors to list their votes".into());
+                cx.wake_soon();
             }
             _ => {
                 self.active_at = cx.now;
@@ -310,7 +322,7 @@ impl Leader {
         let is_turn_over = self.strikes % STRIKES_PER_TURN == STRIKES_PER_TURN - 1;
         match motive {
             Motive::Rejoin(acceptor) if probe.standing(acceptor) == Some(Standing::Voter) => {}
-            Motive::Invited => self.campaign(probe, cx),
+            Motive::Invited => self.campaign(motive, probe, cx),
             _ if probe.rival(cx).is_some() => {
                 self.step_down(timeouts::hold_off_for_rival(cx), cx);
                 self.ping_rival(&probe, cx);
@@ -318,21 +330,22 @@ impl Leader {
             // Another node would not know whom to pass over. Its turn is put off, and not skipped.
             Motive::Hole if is_turn_over && holders.is_some() => {
                 self.strikes -= 1;
-                self.campaign(probe, cx);
+                self.campaign(motive, probe, cx);
             }
             Motive::Hole if is_turn_over => {
                 self.strikes += 1;
                 self.step_down(timeouts::hold_off_after_holes(cx), cx);
             }
-            _ => self.campaign(probe, cx),
+            _ => self.campaign(motive, probe, cx),
         }
     }
 
-    fn campaign(&mut self, probe: Probe, cx: &mut Context) {
+    fn campaign(&mut self, motive: Motive, probe: Probe, cx: &mut Context) {
         probe.record_disks(&mut self.disk_history);
 
         let mut campaign = Campaign::new(probe, self.ballot, &mut self.progress, cx);
         campaign.passed_over = self.dispensable_holders(cx).unwrap_or_default();
+        campaign.may_invite = motive != Motive::Invited;
         (self.ballot, self.active_at) = (campaign.roll.ballot, cx.now);
         self.strikes += 1;
         self.term = None;

@@ -102,7 +102,11 @@ impl Term {
         }
         let in_flight = BTreeMap::new();
         let (opening, last, began) = (slot, slot, cx.now);
+        // Partners end with their epoch, so the first enrolment of the next must not be empty.
+        let is_new_epoch = committed < current.since;
+        let enrolled = roll.voters().filter(|_| is_new_epoch).map(|it| (it, began)).collect();
         Term {
+            enrolled,
             roll,
             inherited,
             recovery_window: RECOVERY_WINDOW_SLOTS,
@@ -114,7 +118,6 @@ impl Term {
             last_given_at: began,
             began,
             next_enrolment: began,
-            enrolled: BTreeMap::new(),
             in_flight,
             ending,
         }

@@ -334,7 +334,6 @@ fn a_proxy_behind_a_bad_link_gets_no_slots_though_the_other_needs_a_slow_disk() 
 /// The leader waits four rounds of voting for the proxy behind the bad link, and as long again for the
 /// vote of `a1`. The limit allows for the syncs of two elections.
 #[test]
-#[should_panic(expected = "lone-vote-beside-a-slow-disk")]
 fn a_bad_host_beside_a_slow_disk_is_left_within_two_seconds_and_eight_syncs() {
     let mut c = Cluster::new(APART);
     c.node("a3").sync_ms = 1000;
@@ -528,7 +527,6 @@ fn a_link_that_loses_large_messages_is_left_quickly_though_thin_ones_were_just_w
 
 /// Slow disks leave many slots in flight, so a listing does not fit in a packet, though a promise does.
 #[test]
-#[should_panic(expected = "leader-gets-no-listings")]
 fn a_leader_that_gets_promises_but_no_listings_lets_its_standby_try() {
     for sync_ms in [0, 300, 1000] {
         let mut c = Cluster::new(APART);
@@ -560,7 +558,6 @@ fn leaders_do_not_keep_inviting_each_other_if_listings_are_slow_for_all_of_them(
 
 /// With one leader node, the same fault is over in 1.5 s.
 #[test]
-#[should_panic(expected = "leader-gets-no-listings")]
 fn one_of_two_leaders_is_elected_though_listings_are_slow_beside_a_slow_disk() {
     let mut c = Cluster::new(MAJORITY);
     c.node("a3").sync_ms = 300;

@@ -1,9 +1,10 @@
 //! Making room must never need room.
 
 use gridlog_protocol::disk::{DiskEvent, RESERVE_BYTES};
+use gridlog_protocol::wire::frontend::{Admin, Request};
 use gridlog_protocol::wire::message::{Message, Progress, ToAcceptor, ToLeader};
 use gridlog_protocol::wire::vote::Vote;
-use gridlog_protocol::{Note, Slot};
+use gridlog_protocol::{Epoch, Membership, Note, Slot};
 
 use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 
@@ -182,4 +183,19 @@ fn a_lost_batch_is_sent_again_though_the_log_keeps_filling() {
         }
     }
     assert_eq!(c.reply(lost), Some(Reply::Result("y".into())));
+}
+
+#[test]
+fn a_change_does_not_wait_for_a_tick_that_a_full_log_has_dropped() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("p > a Accept");
+    c.run_ms(300);
+    let mut next = Membership { epoch: Epoch(1), ..Membership::clone(&c.host("l1").cx.membership) };
+    next.settings.session_ttl_ms += 1;
+    let (operator, order) = (c.connect("l1", 0), Admin::Reconfigure(next.into()));
+    let change = c.request(operator, |tag| Request::Admin { tag, order: order.clone() });
+    c.run_ms(300);
+    fill(&mut c, &ACCEPTORS);
+    c.heal();
+    assert_eq!(c.wait_for(change), Reply::Done(Ok(())));
 }

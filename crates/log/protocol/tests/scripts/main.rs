@@ -35,6 +35,7 @@ mod slow_pace;
 mod slow_parts;
 mod slow_syncs;
 mod stamps;
+mod stopping;
 mod tenants;
 mod thin_leader;
 mod transcripts;

@@ -5,11 +5,11 @@
 use std::time::Duration;
 
 use gridlog_protocol::disk::Record;
-use gridlog_protocol::wire::message::{Message, Progress, ToAcceptor};
+use gridlog_protocol::wire::message::{Message, Progress, ToAcceptor, ToProxy};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::wire::vote::Vote;
 
-use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape};
+use crate::harness::{Cluster, Disk, GRID, MAJORITY, Sent, Shape};
 
 fn second_value(first: &Vote) -> Vote {
     Vote { value: Value::no_op(first.value.stamp), ..*first }
@@ -153,4 +153,31 @@ fn an_acceptor_does_not_acknowledge_a_second_value_in_one_ballot() {
         c.inject(&proxy, "a1", Message::Acceptor(accept));
         assert_eq!(c.sent("a1 > p Accepted").len(), answers);
     }
+}
+
+/// The election has only one voter's listing, but `a1` then catches up from two.
+#[test]
+fn a_slot_does_not_stall_if_the_vote_that_a_leader_sighted_is_retracted_before_it_is_fetched() {
+    let mut c = Cluster::new(MAJORITY);
+    c.lose("a3 > l Enrolled");
+    c.run_ms(400);
+    c.lose("p > a2,a3 Accept");
+    let (_, lone) = c.propose("never chosen");
+    ["b1", "l1", "p1", "p2"].into_iter().for_each(|name| c.crash(name));
+    c.heal();
+    c.lose("a3 > l Listing");
+    c.lose("p > a1 Fetch");
+    c.hold("a1 > l Promise");
+    c.restart_process("a1");
+    ["b1", "p1", "p2"].into_iter().for_each(|name| c.start(name));
+    c.next("a3 > l Promise");
+    c.release("a1 > l Promise");
+    c.run_until("a1 votes", |c| c.is_voter("a1"));
+    let recovers_it = |sent: &Sent| matches!(sent.message(), Message::Proxy(ToProxy::Recover { slot, .. }) if *slot == lone.slot);
+    assert!(c.sent("l2 > p Recover").iter().any(recovers_it));
+    assert!(!c.node("a1").disk.votes.contains_key(&lone.slot));
+    c.heal();
+    c.limit_ms = 1500;
+    assert!(c.value_at("r1", lone.slot).batches().is_empty());
+    c.commit("x");
 }

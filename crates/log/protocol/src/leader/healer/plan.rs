@@ -43,8 +43,9 @@ impl Plan<'_> {
         let (sound, short): (Vec<_>, Vec<_>) = (self.now.copy_rules().into_iter())
             .partition(|(shard, rule)| rule.saved_by_enough(is_copy) || !in_use.contains(shard));
         let mut all = Vec::new();
-        all.extend(short.iter().filter_map(|(_, it)| self.rebuild(&it.replicas, true)));
+        // Any other change would keep the dead seat, and a second acceptor's crash could then stop the log.
         all.extend(self.mend_grid());
+        all.extend(short.iter().filter_map(|(_, it)| self.rebuild(&it.replicas, true)));
         all.extend(self.grow());
         all.extend(self.now.replacements().filter_map(|(old, new)| self.removal(old, new)));
         all.extend(sound.iter().filter_map(|(_, it)| self.rebuild(&it.replicas, false)));
