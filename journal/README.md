@@ -32,6 +32,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [An operator's change is made at most once](changes-at-most-once.md)
 - [Failover, overload and full disks](failover-and-overload.md)
 - [Healing across three zones](healing.md): the design, the model checker, the simulator and lost service
+- [What the log records about a replica](replica-flags.md) that has diverged, or has yet to start
 - [A zone that returns under load](returning-under-load.md): where a large replica's time goes, busy partitions, and copying votes
 - [Rehearsing three zones between machines](three-zones-rehearsal.md)
 - [Proving it at scale](proving-it-at-scale.md)
@@ -65,6 +66,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 - [The event loop](event-loop.md), [the client](client.md) and [TLS](tls.md)
 - [What a node's key, a local process and a tenant may do](confining-keys.md)
+- [Introducing a sidecar's clients](introducing-a-sidecars-clients.md), so that its key does only what they may
 - [A batcher on each frontend's host](sidecars.md), and [what a small request costs](small-requests.md)
 - [Charging tenants at the edge](charging-tenants.md): one account for each, and backpressure
 - [Telling a heavy tenant from a flood](heavy-or-flooding.md): by its backlog, and not by its rate

@@ -9,13 +9,14 @@ from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import grpc
+import grpc.experimental
 from google.protobuf.message_factory import GetMessageClass
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 
 from . import errors
 from ._anchors import Anchors
 from ._process import Process, this_process
-from ._shared import SharedCall, SharedStream
+from ._shared import FOREVER, SharedCall, SharedStream
 from ._tls import GATEWAY_DNS_NAME, Roots, Tls, Trust
 from ._waiting import IMPORT_PROBING_PERIOD
 from .v1 import namespace_pb2, streams_pb2
@@ -37,6 +38,9 @@ SHUFFLING = '{"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": true
 MAX_ANSWER_BYTES = 64 << 20
 # A gateway allows 1,024 streams on a connection.
 WATCHES_ON_A_CHANNEL = 512
+# Without this, each thread that waits for a stream runs Python ten times a second, and a thread of the
+# channel's own stays inside gRPC for as long as any stream is open.
+READ_BY_CALLER = (grpc.experimental.ChannelOptions.SingleThreadedUnaryStream, 1)
 # How gRPC begins the message of a call for which it found no connection. If the wording changes,
 # such a write is reported as in doubt, which is safe.
 NO_CONNECTION = "failed to connect to all addresses"
@@ -169,7 +173,7 @@ class Gateway:
     def _watch_link(self, beside: Link) -> Link:
         held = self._watching.get(this_process())
         if not held or held.beside is not beside or next(held.opened) >= WATCHES_ON_A_CHANNEL:
-            held = WatchLink(self._open(beside.roots), beside, itertools.count(1))
+            held = WatchLink(self._open(beside.roots, READ_BY_CALLER), beside, itertools.count(1))
             self._watching[this_process()] = held
         return held.link
 
@@ -178,8 +182,9 @@ class Gateway:
         if (held := self._watching.get(this_process())) and held.link is link:
             self._watching.pop(this_process(), None)
 
-    def _open(self, roots: Roots | None) -> Link:
+    def _open(self, roots: Roots | None, *more: tuple[str, int]) -> Link:
         options = [
+            *more,
             ("grpc.use_local_subchannel_pool", 1),
             ("grpc.max_receive_message_length", MAX_ANSWER_BYTES),
         ]
@@ -337,7 +342,7 @@ class Gateway:
                     return self.conclude(link, stream, shared)
             if (timeout := deadline - time.monotonic()) <= 0:
                 raise errors.Unavailable("there was no time left to send it")
-            answer, call = self._ask(link, method, request, timeout)
+            answer, call = self._ask(link, method, request, min(timeout, FOREVER))
             self._disbelieve_if_revoked(link)
             self.refuse_stranger(call)
             headers = dict(call.initial_metadata())

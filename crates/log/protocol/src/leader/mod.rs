@@ -6,6 +6,7 @@
 mod active_proxies;
 mod change;
 mod election;
+mod flags;
 mod full_log;
 mod healer;
 mod holes;
@@ -13,6 +14,7 @@ mod office;
 mod places;
 mod reach;
 mod relay;
+mod stalls;
 mod term;
 mod trim;
 mod vet;
@@ -132,7 +134,7 @@ impl Leader {
             }
             ToLeader::Need { slot } => self.on_need(from, slot, cx),
             ToLeader::Checkpointed { durable, dispute } => {
-                self.checkpoints.on_report(from, durable, dispute, self.progress, cx);
+                self.on_checkpointed(from, durable, dispute, cx)
             }
             // A spare hears of no trimming, so the votes from its time in a seat would stay for good.
             ToLeader::DiskFull if cx.membership.grid.column_of(from).is_none() => {
@@ -143,7 +145,7 @@ impl Leader {
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
             ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit, disks } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
-                self.reaches.on_pong(from, reach, &self.proxies, cx);
+                self.reaches.on_pong(from, sent, reach, &self.proxies, cx);
                 if let Some((ballot, _)) = working_on.filter(|_| is_in_transit) {
                     self.slow_ballots.on_transit(ballot, cx);
                 }
@@ -281,7 +283,7 @@ impl Leader {
             holds_shard: &holds_shard,
             wins_dispute: &wins_dispute,
             is_settled: &is_settled,
-            has_diverged: &|node| self.checkpoints.has_diverged(node),
+            diverged: self.checkpoints.diverged(cx),
         };
         vet::vet(&cx.membership, next, &health)
     }
@@ -335,6 +337,7 @@ impl Leader {
             self.active_proxies.poll(&self.proxies, &self.reaches, cx);
         }
         self.correct_places(cx);
+        self.log_divergence(cx);
         self.heal(cx);
         self.poll_change(cx);
         self.give_out_slots(cx);
