@@ -6,9 +6,9 @@
 
 **Cause.** The fix of [dead-successor-blocks-healing](dead-successor-blocks-healing.md) set no bound on the attempts.
 
-**Fix.** The third successor that dies is left in place, and `health` says so. Removing it lets the healer try one more. A successor whose disk is too small does not count, since
-that is no fault of the shard. Every leader node keeps the count in memory, so restarting them all allows three more.
+**Fix.** The third successor that fails is left in place, and `health` says so. Removing it lets the healer try one more.
+Every leader node keeps the count in memory, so restarting them all allows three more.
 
 **Test.** `a_shard_that_ends_every_successor_does_not_use_up_every_spare`.
 
-**Cost.** A replica whose successors die three times for unrelated reasons needs an operator.
+**Cost.** A replica whose successors fail three times for unrelated reasons needs an operator.

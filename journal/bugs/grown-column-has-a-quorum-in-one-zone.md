@@ -12,7 +12,7 @@ Only `Membership::pass_seat` kept that record up to date, and neither the simula
 **Fix.** Either of two changes ends this run.
 
 - The leader derives `unseated` for every change, whoever asked for it, in `Membership::carry_unseated`.
-- `FaultSets::may_grow` gives a host or zone a second seat only if the cluster's acceptors are in fewer than three. That also covers a record that a leader of release 0.2 has left stale.
+- `FaultSets::may_grow` gives a zone a second seat only if the cluster has no third. That also covers a record that a leader of release 0.2 has left stale.
 
 The oracle now names such a change for what it is. In two zones it excuses only growth into the unseated acceptor's zone.
 

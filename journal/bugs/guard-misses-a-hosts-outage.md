@@ -1,8 +1,14 @@
 # guard-misses-a-hosts-outage
 
-**Open.** An independent test of the fixes found it, and its fault case has the same name.
+**Found by** an independent test of the fixes for hosts and zones.
 
-- **Trigger:** in three zones, `member add` and `member remove` put all three leader nodes on one host, without `--force`. That host's loss then stops the cluster.
-- **Control:** each is replaced on its own host.
-- **Cause:** `Weakening::between` compares NoRole, NoQuorum and NoTrimming only for single nodes. For hosts and zones it compares only copies of data.
-- **Seen:** 2 of 2, and the control passed.
+**How it showed.** In three zones, `member add` and `member remove` put every leader node on one host, without `--force`. That host's loss then stopped the cluster.
+
+**Cause.** The guard compared outages only for single nodes. For hosts and zones it compared only the copies of data.
+
+**Fix.** It also refuses a change after which the loss of a host or zone would take a whole role or every write quorum, or stop trimming, if none could before.
+A change that takes the only copies out of one place is still allowed, since data comes first.
+
+**Test.** `no_host_or_zone_gets_every_node_of_a_role_or_most_of_a_shard_without_force`, and the fault case of this name.
+
+**Cost.** More changes need `--force`, such as putting two of a shard's three replicas in one zone.

@@ -104,6 +104,17 @@ async fn a_replica_that_was_outvoted_is_left_out_only_by_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_was_outvoted_is_copied_once_its_peers_are_left_out() {
+    let mut site = with_one_replica_behind().await;
+    let folder = site.nodes.data_dir(AHEAD).join("replica");
+    fs::rename(folder.join("sound"), folder.join("outvoted-1")).unwrap();
+    start_and_load(&mut site, &[AHEAD]).await;
+    site.run(&format!("{LENIENT_BACKUP} --without {BEHIND}"));
+    let new = Site::restored(site.command("restore --from saved"), "--replicas 1 --lanes 1").await;
+    new.files.stat("/bulk/late").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_journal_that_is_damaged_before_its_end_is_copied_only_by_consent() {
     const PAGE_BYTES: usize = 4096;
     // The header, the start of a save, and the middle of the largest save.

@@ -88,6 +88,8 @@ pub(crate) struct Copier<'a, S: Source> {
     replica: Option<S::Connection>,
     /// The replicas to read, in order, if they have been chosen beforehand.
     chosen: Option<Vec<NodeId>>,
+    /// Those of them that are to be read although they have diverged.
+    diverged: Vec<NodeId>,
     replicas_tried: usize,
     /// Whether anything new has come over the present connection.
     has_advanced: bool,
@@ -168,6 +170,7 @@ impl<'a, S: Source> Copier<'a, S> {
             checkpoints: 0,
             replica: None,
             chosen: None,
+            diverged: Vec::new(),
             replicas_tried: 0,
             has_advanced: false,
             last_progress: shared.source.reader().now(),
@@ -178,6 +181,10 @@ impl<'a, S: Source> Copier<'a, S> {
     /// Reads only these replicas. The caller vouches that they have the shard's partitions.
     pub fn reading(self, replicas: Vec<NodeId>) -> Self {
         Copier { chosen: Some(replicas), ..self }
+    }
+
+    pub fn despite_divergence_of(self, diverged: Vec<NodeId>) -> Self {
+        Copier { diverged, ..self }
     }
 
     pub fn is_at_goal(&self) -> bool {
@@ -436,6 +443,11 @@ impl<'a, S: Source> Copier<'a, S> {
         let hashes = status.state_hashes.into_iter().filter(|_| !status.diverged);
         let reachable = hashes.filter(|hash| hash.slot <= self.shared.goal.get());
         self.copy.state_hash = reachable.chain(self.copy.state_hash).max_by_key(|hash| hash.slot);
-        self.shared.source.connect(&membership, replica).await
+        let mut connection = self.shared.source.connect(&membership, replica).await?;
+        if status.diverged && self.diverged.contains(&replica) {
+            let patience = self.answer_wait.length;
+            self.shared.source.ask(&mut connection, Question::DespiteDivergence, patience).await?;
+        }
+        Ok(connection)
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use gridlog_cluster::{Config, ConfigError};
 use gridlog_protocol::access::Rights;
-use gridlog_protocol::{ClusterId, MachineId, NodeId, Principal, Settings};
+use gridlog_protocol::{ClusterId, MachineId, Membership, NodeId, Principal, Settings};
 use gridlog_transport::local;
 use gridlog_transport::names::Names;
 use gridlog_transport::tls::{Peer, Revoked, Tls, TlsFiles};
@@ -44,6 +44,8 @@ pub struct ClusterWith<R> {
     routes: R,
     /// The `seeds` in the file of an operator, who is told of those that have left.
     pub(crate) listed_seeds: Arc<[String]>,
+    /// The first membership in that file, whose zones may have been edited.
+    pub(crate) listed_first: Option<Arc<Membership>>,
     pub(crate) acting_for: Option<Principal>,
 }
 
@@ -52,7 +54,11 @@ impl<R: Routes> ClusterWith<R> {
     pub fn new(config: &Config) -> Result<Self, ConfigError> {
         let files = config.tls.as_ref().map(|tls| TlsFiles::in_folder(&tls.dir, tls.client()));
         let cluster = Self::with_tls(config, files.map(Tls::load).transpose()?);
-        Ok(Self { listed_seeds: config.extra_seeds.clone().into(), ..cluster })
+        Ok(Self {
+            listed_seeds: config.extra_seeds.clone().into(),
+            listed_first: Some(config.first.clone()),
+            ..cluster
+        })
     }
 
     /// With a certificate of the caller's choosing.
@@ -69,6 +75,7 @@ impl<R: Routes> ClusterWith<R> {
             tls,
             routes: R::default(),
             listed_seeds: Arc::default(),
+            listed_first: None,
             acting_for: None,
         }
     }
@@ -111,6 +118,7 @@ impl<R: Routes> ClusterWith<R> {
             tls: None,
             routes: R::default(),
             listed_seeds: Arc::default(),
+            listed_first: None,
             acting_for: None,
         }
     }
@@ -128,8 +136,9 @@ impl<R: Routes> ClusterWith<R> {
     /// Routes operations by `routes` from now on, and no longer by the cache that it shared with
     /// its clones.
     pub fn with_routes<T: Routes>(self, routes: T) -> ClusterWith<T> {
-        let ClusterWith { directory, tls, listed_seeds, acting_for, routes: _ } = self;
-        ClusterWith { directory, tls, routes, listed_seeds, acting_for }
+        let ClusterWith { directory, tls, listed_seeds, listed_first, acting_for, routes: _ } =
+            self;
+        ClusterWith { directory, tls, routes, listed_seeds, listed_first, acting_for }
     }
 
     pub fn routes(&self) -> &R {

@@ -47,6 +47,7 @@ fn survey(replicas: [Option<&[(u64, u64)]>; 3], serving: bool) -> Survey {
         membership: membership.into(),
         revoked: Default::default(),
         stray_seeds: Vec::new(),
+        first: None,
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridlog_protocol::memory::{Restriction, Usage};
 use gridlog_protocol::wire::status::{Weight, Weights};
 use gridlog_protocol::{PartitionId, ShardId, ShardMap};
 
@@ -69,7 +70,7 @@ impl Census {
             for (&shard, &limit) in &self.limits {
                 let [first, before, after] =
                     [now, previous, step].map(|map| self.weight_of(shard, map, now).bytes);
-                if after > first && after >= limit {
+                if after > first && is_full(after, limit) {
                     return Err(Overflow::Afterwards { shard, bytes: after, limit });
                 }
                 let (held, moving) = (before.max(after), self.largest_move(shard, previous, step));
@@ -95,6 +96,14 @@ impl Census {
         let moving = self.heavy.iter().filter(|&(&partition, _)| moves(partition));
         moving.map(|(_, weight)| weight.bytes).max().unwrap_or(0)
     }
+}
+
+/// Whether a shard of this size may stop a volume. A census does not say which partitions belong to one
+/// volume, so this supposes that all do.
+fn is_full(state_bytes: u64, limit_bytes: u64) -> bool {
+    let mut usage = Usage { state_bytes, ..Usage::default() };
+    usage.accounts.push((PartitionId(0), state_bytes));
+    usage.restriction(limit_bytes, &Restriction::None) != Restriction::None
 }
 
 /// The maps that lead from `now` to one that uses exactly `shards`, and uses them evenly.
@@ -287,7 +296,10 @@ impl<'a> Planner<'a> {
     fn can_move(&self, partition: PartitionId, to: ShardId) -> bool {
         let (from, bytes) = (self.map.shard_of(partition), self.weight(partition).bytes);
         let filled = (self.loads[&to][0] * self.total.bytes as f64) as u64 + bytes;
-        self.census.limits.get(&to).is_none_or(|&limit| self.held_bytes[&to] < limit)
+        self.census
+            .limits
+            .get(&to)
+            .is_none_or(|&limit| self.held_bytes[&to] < limit && !is_full(filled, limit))
             && self.census.can_copy(to, filled, bytes)
             && self.census.can_copy(from, self.held_bytes[&from], bytes)
     }

@@ -20,6 +20,8 @@ pub enum Stale {
     ShardTaken(ShardId),
     #[error("a node is named {0} already; choose another --name")]
     NameTaken(String),
+    #[error("another command has added {0} meanwhile; retry")]
+    AddedByAnother(String),
     #[error("the move has finished meanwhile, so it was not cancelled")]
     MoveFinished,
     #[error("the move has ended meanwhile, and another has been begun; see `gridlog shard list`")]

@@ -24,6 +24,8 @@ pub enum Weakening {
     Concentration(Concentration),
     #[error("writes would stop once the log is full without node {node}, which would hold {holds}")]
     TrimmingAtRisk { node: String, holds: String },
+    #[error("{outcome} without {place}, which would hold {holds}")]
+    PlaceAtRisk { outcome: &'static str, place: String, holds: String },
 }
 
 impl Weakening {
@@ -58,6 +60,7 @@ impl Weakening {
             .map(Weakening::Concentration)
             .or(of_a_node)
             .or_else(|| fewer_copies(&was, &is))
+            .or_else(|| new_outage_of_a_place(&was, &is).filter(|_| !spreads_copies(&was, &is)))
     }
 }
 
@@ -102,11 +105,39 @@ fn new_harm_of_a_node(was: &Risks, is: &Risks) -> Option<(Harm, NodeId)> {
         let of_node = |&id| risks.harms(&[id].into()).into_iter().map(move |harm| (harm, id));
         BTreeMap::from_iter(risks.membership.nodes.keys().flat_map(of_node))
     });
-    let was_safe = |harm| !had.contains_key(&harm);
-    has.into_iter().find(|&(harm, _)| match harm {
+    has.into_iter().find(|&(harm, _)| is_new(harm, was, |it| !had.contains_key(&it)))
+}
+
+/// Whether the membership before `was_safe` from this harm, or from its counterpart.
+fn is_new(harm: Harm, was: &Risks, was_safe: impl Fn(Harm) -> bool) -> bool {
+    match harm {
         Harm::Data(copies) => counterparts(copies, was).into_iter().map(Harm::Data).any(was_safe),
         Harm::NoTrimming(it) => models_of(it, was).into_iter().map(Harm::NoTrimming).any(was_safe),
         Harm::NoQuorum | Harm::NoRole(_) => was_safe(harm),
+    }
+}
+
+/// An outage that the loss of one host can cause, and that of none could before. Likewise for zones.
+fn new_outage_of_a_place(was: &Risks, is: &Risks) -> Option<Weakening> {
+    [Domain::Host, Domain::Zone].into_iter().find_map(|domain| {
+        // The nodes without a zone were in every zone already, even one that is named only now.
+        let unzoned = (domain == Domain::Zone).then(|| was.sets.unzoned());
+        let before = was.sets.of_kind(domain).map(|set| &set.nodes).chain(unzoned);
+        let had = BTreeSet::from_iter(before.flat_map(|nodes| was.harms(nodes)));
+        let has = is
+            .sets
+            .of_kind(domain)
+            .flat_map(|set| is.harms(&set.nodes).into_iter().map(move |it| (it, set)));
+        let mut new = has.filter(|&(harm, _)| is_new(harm, was, |it| !had.contains(&it)));
+        new.find_map(|(harm, set)| {
+            let (outcome, holds) = match is.describe(harm, &set.nodes) {
+                Loss::Service(holds) => ("the cluster would stop serving", holds),
+                Loss::Trimming(holds) => ("writes would stop once the log is full", holds),
+                // Copies of data are compared place by place.
+                _ => return None,
+            };
+            Some(Weakening::PlaceAtRisk { outcome, place: format!("{domain} {}", set.name), holds })
+        })
     })
 }
 

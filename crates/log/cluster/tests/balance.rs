@@ -119,3 +119,12 @@ fn not_even_a_forced_plan_may_fill_a_shard() {
     let full = Overflow::Afterwards { shard: ShardId(1), bytes: 1100, limit: 1000 };
     assert_eq!(census.check(&now, &steps), Err(full));
 }
+
+#[test]
+fn a_plan_is_refused_from_the_size_at_which_a_volume_would_be_stopped() {
+    for (bytes, fits) in [(930, true), (950, false)] {
+        let (now, census) = beside_an_empty_shard(&[bytes / 10; 10]);
+        let steps = plan(&now, &census, &shards(&[1]), false, u64::MAX);
+        assert_eq!(census.check(&now, &steps).is_ok(), fits);
+    }
+}

@@ -297,3 +297,21 @@ fn more_copies_than_the_write_quorum_are_kept_or_refused() {
     }
     assert_eq!(with(Some(3)), Err(LayoutError::TooFewForCopies(4)));
 }
+
+#[test]
+fn no_host_or_zone_gets_every_node_of_a_role_or_most_of_a_shard_without_force() {
+    for (sizes, names_zones) in [(&[6][..], false), (&[2, 2, 2], true)] {
+        let first =
+            init(&Layout { leaders: Some(2), ..layout("3x1", None) }, sizes, names_zones).unwrap();
+        for [kept, old] in [["leader-0", "leader-1"], ["replica-0-0", "replica-0-1"]] {
+            let host = host_of(&first, kept);
+            let zone = if names_zones { &host[..1] } else { "" };
+            let beside = if names_zones { format!("{zone}-9") } else { host.clone() };
+            let found = Weakening::between(&first, &replaced(&first, old, &beside, zone));
+            assert!(found.is_some_and(|it| it.to_string().contains("would stop")), "{old}");
+            let zone = &first.nodes[&first.id_of(old).unwrap()].zone;
+            let in_place = replaced(&first, old, &host_of(&first, old), zone);
+            assert_eq!(Weakening::between(&first, &in_place), None);
+        }
+    }
+}

@@ -23,6 +23,7 @@ use crate::heartbeats::{TICK, heartbeat_period, watched_peers};
 use crate::inbox::News;
 use crate::recent::RecentRequests;
 use crate::resume::ResumeFile;
+use crate::share::Share;
 use crate::snapshot::Snapshot;
 use crate::stopwatch::Stopwatch;
 use crate::votes::VoteWriter;
@@ -51,6 +52,8 @@ pub struct EventLoop {
     pub member: Member,
     /// It was told where to listen, whatever the membership says.
     pub is_pinned: bool,
+    /// Whether its memory limit is its [`Share`] of the machine, and not a configured one.
+    pub shares_memory: bool,
     pub phase: Phase,
     /// The zero of the roles' clock.
     pub started: Instant,
@@ -267,12 +270,21 @@ impl EventLoop {
         if membership.id_of(&self.member.name).is_none_or(|named| named == cx.me) {
             self.cache.keep(membership.clone(), cx.readdressing.clone());
         }
+        // A node that runs on after a move would make its old and its new host pass for one machine.
+        if membership.nodes.get(&cx.me).is_some_and(|it| it.host() != self.member.host()) {
+            self.edge.host.host_id = None;
+        }
         match membership.nodes.get(&cx.me) {
             Some(member) if member.address != self.member.address && !self.is_pinned => {
                 return Err(NodeError::Moved(member.address.clone()));
             }
             Some(member) if member.shard != self.member.shard => {
                 return Err(NodeError::GivenAShard);
+            }
+            // The healer judges a blank node by the limit that it would have as a replica.
+            Some(member) if member.is_blank() && self.shares_memory => {
+                self.edge.host.cx.settings.state_limit_bytes =
+                    Share::of(cx.me, &membership).state_bytes;
             }
             Some(_) => {}
             None => {

@@ -145,6 +145,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     tracing::info!(node = member.name, id = %me, ?roles, %address, epoch = %membership.epoch, "started");
     Ok(EventLoop {
         member: member.clone(),
+        shares_memory: config.tuning.memory_limit_mib.is_none(),
         is_pinned: options.listen.is_some(),
         phase: Phase::Serving,
         started,

@@ -7,12 +7,14 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use gridlog_cluster::balance::{Census, Overflow};
 use gridlog_log_client::admin::Survey;
+use gridlog_log_client::admin::health::STALL;
 use gridlog_protocol::wire::status::ReplicaStatus;
-use gridlog_protocol::{Membership, PartitionId, ShardId, ShardMap};
+use gridlog_protocol::{Membership, NodeId, PartitionId, ShardId, ShardMap};
 use indicatif::HumanBytes;
 use tokio::time::{Instant, sleep};
 
 use crate::operator::{Operator, POLL};
+use crate::table::some_of;
 
 pub const RESUME: &str = "run `gridlog shard finish` or `gridlog shard cancel`";
 /// Both shards hold what is moving, and the log is not trimmed meanwhile, so steps are kept small.
@@ -22,7 +24,7 @@ pub const STEP_BYTES: u64 = 2 << 30;
 const GRACE: Duration = Duration::from_secs(20);
 
 impl Operator {
-    /// Waits for a fresh weighing from every serving replica. It also waits a while for a shard that is
+    /// Waits for a fresh weighing from each shard's [`weighers`]. It also waits a while for a shard that is
     /// only behind, as an overloaded one is now and then, since a move is the remedy for that.
     pub async fn census(&self) -> anyhow::Result<(Survey, Census)> {
         let (first, deadline) = (self.survey().await?.0, self.deadline());
@@ -34,16 +36,21 @@ impl Operator {
         loop {
             sleep(POLL).await;
             let survey = self.survey().await?.0;
-            let is_fresh =
-                |&node| serial(&survey, node).is_none_or(|now| Some(now) != serial(&first, node));
+            let asked = survey.membership.shards().into_iter().flat_map(|it| weighers(&survey, it));
+            let stale = asked.filter(|(node, it)| Some(it.weights.serial) == serial(&first, *node));
+            let stale = Vec::from_iter(stale.map(|(node, _)| survey.membership.name_of(node)));
             if Instant::now() < waits_for_lag_until && has_lagging_shard(&survey) {
                 continue;
             }
-            if survey.nodes.keys().all(is_fresh) {
+            if stale.is_empty() {
                 let census = self.census_for_plan(&survey);
                 return Ok((survey, census));
             }
-            ensure!(Instant::now() < deadline, "the replicas did not weigh their volumes in time");
+            ensure!(
+                Instant::now() < deadline,
+                "{} did not weigh the volumes in time; see `gridlog health`",
+                some_of(&stale)
+            );
         }
     }
 
@@ -105,7 +112,8 @@ impl Operator {
             let (mut lacking, mut are_all_ready) = (None, true);
             let rules = membership.copy_rules();
             for shard in membership.placement.followers() {
-                let up = replicas(&survey, shard).count();
+                let is_awaited =
+                    |it: &ReplicaStatus| it.durable < membership.since && it.disk_delay <= STALL;
                 let ready = replicas(&survey, shard).filter(|it| it.durable >= membership.since);
                 let (ready, needed) = (ready.count(), membership.copies_to_trim(shard));
                 let is_enough = rules[&shard].saved_by_enough(|node| {
@@ -114,7 +122,7 @@ impl Operator {
                     replica.is_some_and(|it| it.durable >= membership.since)
                 });
                 lacking = lacking.or((!is_enough).then_some((shard, ready, needed)));
-                are_all_ready &= ready == up;
+                are_all_ready &= !replicas(&survey, shard).any(is_awaited);
             }
             match lacking {
                 None if are_all_ready => return Ok(()),
@@ -151,11 +159,22 @@ fn has_lagging_shard(survey: &Survey) -> bool {
 pub fn census_of(survey: &Survey) -> Census {
     let mut census = Census::default();
     for shard in survey.membership.shards() {
-        let serving = || replicas(survey, shard).filter(|it| it.serving);
-        census.add(shard, &serving().map(|it| &it.weights).collect::<Vec<_>>());
-        census.limits.extend(serving().map(|it| (shard, it.state_limit_bytes)).min());
+        let weights = weighers(survey, shard).into_iter().map(|(_, it)| &it.weights);
+        census.add(shard, &Vec::from_iter(weights));
+        let serving = replicas(survey, shard).filter(|it| it.serving);
+        census.limits.extend(serving.map(|it| (shard, it.state_limit_bytes)).min());
     }
     census
+}
+
+/// The serving replicas whose weights count. One whose disk hangs serves on from memory, but weighs
+/// nothing, so it counts only if the shard has no other.
+fn weighers(survey: &Survey, shard: ShardId) -> Vec<(NodeId, &ReplicaStatus)> {
+    let members = survey.up().filter(|(_, member, _)| member.shard == Some(shard));
+    let all = members.filter_map(|(node, _, status)| Some((node, status.replica.as_ref()?)));
+    let (working, stalled): (Vec<_>, Vec<_>) =
+        all.filter(|(_, it)| it.serving).partition(|(_, it)| it.disk_delay <= STALL);
+    if working.is_empty() { stalled } else { working }
 }
 
 /// Those that answered.
@@ -179,7 +198,7 @@ pub fn check(survey: &Survey, census: &Census, steps: &[ShardMap]) -> anyhow::Re
     match census.check(now, steps) {
         Ok(()) => Ok(()),
         Err(Overflow::Afterwards { shard, bytes, limit }) => bail!(
-            "shard {shard} would hold {}, and has room for {}; add a shard first",
+            "shard {shard} would hold {}, and has room for 94% of {}; add a shard first",
             HumanBytes(bytes),
             HumanBytes(limit)
         ),

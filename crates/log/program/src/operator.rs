@@ -138,6 +138,14 @@ impl Operator {
         &self,
         edit: impl Fn(&mut Membership) -> anyhow::Result<()>,
     ) -> anyhow::Result<Arc<Membership>> {
+        Ok(self.make(edit).await?.0)
+    }
+
+    /// Also says what became of this command's own proposals.
+    async fn make(
+        &self,
+        edit: impl Fn(&mut Membership) -> anyhow::Result<()>,
+    ) -> anyhow::Result<(Arc<Membership>, Change)> {
         let (deadline, mut change, mut first_refused) = (self.deadline(), Change::NotMade, None);
         let asked = Instant::now();
         loop {
@@ -149,7 +157,7 @@ impl Operator {
             })?;
             let present = survey.membership.clone();
             let next = match change.step(&present, &edit)? {
-                Step::Done => return Ok(present),
+                Step::Done => return Ok((present, change)),
                 Step::Wait => {
                     ensure!(Instant::now() < deadline, "the change was made, but no node shows it");
                     sleep(POLL).await;
@@ -285,7 +293,13 @@ impl Operator {
         let present = self.membership().await?;
         let members = members.iter().map(|it| in_zone_of_host(it.clone(), &present));
         let members = &members.collect::<anyhow::Result<Vec<_>>>()?;
-        let membership = self.change(|next| Ok(edit::add_members(next, members, purpose)?)).await?;
+        let (membership, own) =
+            self.make(|next| Ok(edit::add_members(next, members, purpose)?)).await?;
+        // Two commands that run at once may draft the very same members, and each needs its own.
+        let initial = self.initial.get().unwrap_or(&present);
+        if let Some(new) = members.iter().find(|it| initial.id_of(&it.name).is_none()) {
+            ensure!(own != Change::NotMade, Stale::AddedByAnother(new.name.clone()));
+        }
         let id = |it: &Member| membership.id_of(&it.name).ok_or(Stale::NodeRemoved);
         let ids = members.iter().map(id).collect::<Result<_, _>>()?;
         for member in members {

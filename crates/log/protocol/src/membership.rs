@@ -4,6 +4,7 @@ mod copies;
 pub(crate) mod encoding;
 mod fault_sets;
 mod flags;
+mod former_names;
 mod healing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -101,7 +102,7 @@ pub struct Membership {
     pub plain: bool,
     pub settings: ClusterSettings,
     /// The names of the nodes that have been removed. A key with such a name is not taken for that
-    /// of a member from a later epoch. Filled in by the leader.
+    /// of a member from a later epoch. Filled in by the leader, and read by [`Self::is_former_name`].
     pub former_names: BTreeSet<String>,
     /// The members to which this change gives other addresses. It only repeats those of the rest, which
     /// may have been [corrected](crate::Readdressing) since it was proposed. Filled in by the leader.
@@ -224,14 +225,6 @@ impl Membership {
 
     pub fn id_of(&self, name: &str) -> Option<NodeId> {
         self.nodes.iter().find(|(_, node)| node.name == name).map(|(&id, _)| id)
-    }
-
-    /// The names that have been members' by now, and are not in `next`.
-    pub fn names_missing_from(&self, next: &Membership) -> BTreeSet<String> {
-        let present = self.nodes.values().map(|node| &node.name);
-        let mut names: BTreeSet<_> = present.chain(&self.former_names).cloned().collect();
-        next.nodes.values().for_each(|node| _ = names.remove(&node.name));
-        names
     }
 
     /// The members that have other addresses in `next`.

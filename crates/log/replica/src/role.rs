@@ -70,6 +70,8 @@ pub struct Replica {
     /// When the last save ended, and when the last slot was applied. A load counts as both.
     saved_at: Time,
     pub(crate) applied_at: Time,
+    /// When it last stored a chunk of a peer's checkpoint.
+    pub(crate) copied_at: Time,
     pub(crate) doubts: Doubts,
     pub(crate) audits: Audits,
     pub(crate) state_bytes: u64,
@@ -148,6 +150,7 @@ impl ReplicaRole for Replica {
             saved: Saved::default(),
             saved_at: cx.now,
             applied_at: cx.now,
+            copied_at: cx.now,
             doubts: Doubts::default(),
             audits: Audits::default(),
             state_bytes: 0,
@@ -188,8 +191,14 @@ impl ReplicaRole for Replica {
         self.log.own()
     }
 
-    fn lacks_disk(&self) -> bool {
-        self.full_disk_transfers > 0
+    fn is_stuck(&self, cx: &Context) -> bool {
+        let idle_ms = cx.now.since(self.applied_at.max(self.copied_at)).as_millis();
+        let is_stalled = cx
+            .membership
+            .healing
+            .delays
+            .is_some_and(|it| idle_ms > it.rebuild_ms.max(it.absence_ms).into());
+        self.full_disk_transfers > 0 || is_stalled && !self.is_loading()
     }
 
     fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut JobContext) {
@@ -271,9 +280,14 @@ impl ReplicaRole for Replica {
         question: Question,
         cx: &mut JobContext,
     ) {
+        let is_loaded = matches!(self.state, State::Loaded);
+        if is_loaded && question == Question::DespiteDivergence {
+            return self.catch_up_source.admit_salvager(operator, self.recoverable(), cx);
+        }
         // A replica of an earlier log answers too. The backup says which log it wants.
-        let is_fit = matches!(self.state, State::Loaded) && self.state_hashes.is_sound();
-        let question = is_fit.then_some(question);
+        let is_wanted =
+            self.state_hashes.is_sound() || self.catch_up_source.is_salvager(operator.0);
+        let question = (is_loaded && is_wanted).then_some(question);
         self.catch_up_source.on_order(operator, question, cx);
     }
 

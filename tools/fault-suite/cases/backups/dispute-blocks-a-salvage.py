@@ -25,8 +25,9 @@ def scenario():
             diverge(cluster, WRONG, b"the-right-name", b"the-wrong-name")
             wait_for(30, lambda: cluster.has_diverged(RIGHT), "there is no dispute")
         cluster.kill(*cluster.named("acceptor"), WRONG)
+        running = cluster.members[RIGHT]["address"]
         is_saved, said = cluster.outcome(
-            "backup", "--from-replicas", "--without", WRONG, "--to", site.path("b", "last")
+            "backup", "--from-replicas", "--replicas", running, "--without", WRONG, "--to", site.path("b", "last")
         )
         return not is_saved, short(said)
 

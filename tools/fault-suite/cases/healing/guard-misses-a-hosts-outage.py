@@ -1,4 +1,4 @@
-"""Guards compare all the losses that a layout survives (issue 62, point 4).
+"""Guards compare all the losses that a layout survives.
 
 In three zones, any host may be lost. Two leader nodes are replaced by new ones on the host of the third, without
 `--force`. Unless that is refused, the cluster must still serve without that host. CONTROL=1 replaces each in place.

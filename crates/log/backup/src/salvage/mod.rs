@@ -227,7 +227,8 @@ async fn copy(
         let mut sources = sources(replicas, (shard, goal), extent, last);
         // The copier turns to the next source if one fails, and must not lose writes by that.
         sources.retain(|it| may_drop_writes || replicas[it].covers(replicas.values(), goal, last));
-        Copier::new(shard, shared).reading(sources)
+        let diverged = sources.iter().copied().filter(|it| replicas[it].diverged).collect();
+        Copier::new(shard, shared).reading(sources).despite_divergence_of(diverged)
     });
     let shards = run_copiers(copiers.collect()).await?;
 

@@ -4,6 +4,8 @@
 //! one that is down, damaged or diverged stops the backup unless the operator does without it. A
 //! replica acknowledges a write before it saves it, so that is waited for too.
 //!
+//! By doing without all the other replicas of its shard, the operator takes the side of one that has diverged.
+//!
 //! Without acceptors, nothing proves that a membership is the last. One that at most half of its replicas
 //! answer for may be that of an old folder, so the operator must then say where all the running ones are.
 
@@ -26,12 +28,15 @@ use crate::journal::writes_to;
 use crate::shard::{PAUSE, needed};
 use crate::{Error, Source};
 
+const DIVERGED: &str = "has diverged from its peers (if it is right, do without them instead)";
+
 /// A replica that can be copied.
 #[derive(Clone)]
 pub(super) struct Found {
     pub shard: ShardId,
     pub log: LogId,
     pub on_disk: Slot,
+    pub diverged: bool,
     applied: Slot,
     /// The slot of each of its checkpoint's files.
     files: BTreeMap<FileId, Slot>,
@@ -167,6 +172,11 @@ impl Replicas {
         for (&node, member) in last.nodes.iter().filter(|(_, member)| member.shard.is_some()) {
             match &reports[&(node, member.address.clone())].holding {
                 _ if order.without.contains(&member.name) => names.push(&*member.name),
+                // Its own membership may be from before a peer was added.
+                Holding::Log(it) if it.diverged && !is_last_wanted(node, &last, order) => {
+                    faults.push(format!("{} {DIVERGED}", member.name));
+                    names.push(&member.name);
+                }
                 Holding::Log(replica) => _ = found.insert(node, replica.clone()),
                 Holding::Nothing => {}
                 Holding::Unknown(why) => {
@@ -197,7 +207,7 @@ impl Replicas {
         let (mut latest, mut searched) = (self.last.clone(), self.last.since);
         for (&node, replica) in replicas {
             // What one replica cannot give is asked of the next.
-            let Ok(mut reader) = source.connect(&self.last, node).await else { continue };
+            let Ok(mut reader) = self.connect(source, node).await else { continue };
             let mut after = searched.max(start_of(replica));
             while after < replica.applied
                 && let Ok(Answer::Slots { values, .. }) =
@@ -217,6 +227,18 @@ impl Replicas {
             }
         }
         (latest.epoch > self.last.epoch).then(|| Arc::new(latest))
+    }
+
+    async fn connect<S: Source>(
+        &self,
+        source: &S,
+        node: NodeId,
+    ) -> Result<S::Connection, admin::Error> {
+        let mut reader = source.connect(&self.last, node).await?;
+        if self.found[&node].diverged {
+            source.ask(&mut reader, Question::DespiteDivergence, self.answer_patience).await?;
+        }
+        Ok(reader)
     }
 
     /// The furthest slot that any replica of `shard` has saved.
@@ -299,7 +321,7 @@ impl Replicas {
         through: Slot,
     ) -> Result<bool, Error> {
         let shard = self.found[&node].shard;
-        let mut reader = source.connect(&self.last, node).await?;
+        let mut reader = self.connect(source, node).await?;
         while after < through {
             let question = Question::Between { after, through };
             let values = match source.ask(&mut reader, question, self.answer_patience).await? {
@@ -395,34 +417,48 @@ async fn report_of(
 ) -> Result<(Report, bool), admin::Error> {
     let status = source.status(known, node).await?.replica;
     let (status, shard) = status.zip(known.nodes[&node].shard).ok_or(admin::Error::Unexpected)?;
-    let membership = Some(source.membership_of(known, node).await?);
-    let ReplicaStatus { on_disk, applied, is_loading, .. } = status;
-    let holding = match (fault_of(&status, order), status.log) {
+    let own = source.membership_of(known, node).await?;
+    let ReplicaStatus { mut on_disk, diverged, applied, is_loading, .. } = status;
+    let is_wanted = !order.without.iter().any(|it| it == known.name_of(node));
+    let is_last = is_last_wanted(node, &own, order);
+    let holding = match (fault_of(&status, is_last, order), status.log) {
         (Some(fault), _) => Holding::Unknown(fault.into()),
         (None, None) => Holding::Nothing,
         (None, Some(log)) => {
             let mut reader = source.connect(known, node).await?;
-            let is_wanted = !order.without.iter().any(|it| it == known.name_of(node));
             let patience =
                 if is_wanted { order.answer_patience() } else { ReplicaReader::PATIENCE };
+            if diverged
+                && let Answer::OnDisk(slot) =
+                    source.ask(&mut reader, Question::DespiteDivergence, patience).await?
+            {
+                on_disk = slot;
+            }
             match source.ask(&mut reader, Question::Checkpoint, patience).await? {
                 Answer::Files { files, placed_at, .. } => {
                     let files = needed(files).iter().map(|file| (file.id, file.slot)).collect();
-                    Holding::Log(Found { shard, log, on_disk, applied, files, placed_at })
+                    Holding::Log(Found { shard, log, on_disk, diverged, applied, files, placed_at })
                 }
                 _ => Holding::Unknown("offers no checkpoint".into()),
             }
         }
     };
-    Ok((Report { holding, membership }, is_loading))
+    Ok((Report { holding, membership: Some(own) }, is_loading))
 }
 
-fn fault_of(status: &ReplicaStatus, order: &Salvage<'_>) -> Option<&'static str> {
+/// Whether the operator does without all the replicas of its shard but `node`.
+fn is_last_wanted(node: NodeId, membership: &Membership, order: &Salvage<'_>) -> bool {
+    let is_wanted = |&it: &NodeId| !order.without.iter().any(|name| name == membership.name_of(it));
+    let shard = membership.nodes.get(&node).and_then(|it| it.shard);
+    shard.is_some_and(|shard| membership.replicas_of(shard).filter(is_wanted).eq([node]))
+}
+
+fn fault_of(status: &ReplicaStatus, is_last: bool, order: &Salvage<'_>) -> Option<&'static str> {
     match status {
         ReplicaStatus { is_loading: true, .. } => Some("is loading"),
         ReplicaStatus { is_damaged: true, .. } => Some("has a damaged checkpoint"),
         // The majority that outvoted it may be the ones that are wrong.
-        ReplicaStatus { diverged: true, .. } => Some("has diverged from its peers"),
+        ReplicaStatus { diverged: true, .. } if !is_last => Some(DIVERGED),
         ReplicaStatus { is_cut_short: true, .. } if !order.may_drop_writes => Some(
             "has a journal that is damaged before its end, or has lost its end (--allow-dropped takes \
              what is left)",
@@ -440,7 +476,7 @@ mod tests {
     fn with_snapshots_at(slots: [u64; 2]) -> Found {
         let files = (0..).map(PartitionId).map(FileId::Snapshot).zip(slots.map(Slot)).collect();
         let (shard, log, placed_at) = (ShardId(0), LogId(1), Slot(0));
-        Found { shard, log, on_disk: END, applied: END, files, placed_at }
+        Found { shard, log, on_disk: END, diverged: false, applied: END, files, placed_at }
     }
 
     #[test]

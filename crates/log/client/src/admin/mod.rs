@@ -283,6 +283,8 @@ pub async fn reconfigure(
     next: Membership,
     timeout: Duration,
 ) -> Result<(), Error> {
+    // The leader fills these in, and they may not fit in a request.
+    let next = Membership { former_names: Default::default(), ..next };
     done(order(cluster, present, leader, Admin::Reconfigure(Arc::new(next)), timeout).await?)
 }
 

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use gridlog_protocol::grid::Standing;
+use gridlog_protocol::membership::zone_key;
 use gridlog_protocol::wire::planner::PlannerStatus;
 use gridlog_protocol::wire::status::{RevokedNames, Status};
-use gridlog_protocol::{Member, Membership, NodeId, Slot};
+use gridlog_protocol::{LogFormat, Member, Membership, NodeId, Slot};
 use gridlog_transport::names::Names;
 use gridlog_transport::tls::Revoked;
 
@@ -30,6 +31,8 @@ pub struct Survey {
     pub revoked: RevokedNames,
     /// The `seeds` in the asker's file at which no server of this membership listens, if it uses TLS.
     pub stray_seeds: Vec<String>,
+    /// The first membership, as the asker's file has it.
+    pub first: Option<Arc<Membership>>,
 }
 
 #[derive(Debug)]
@@ -136,7 +139,24 @@ impl Survey {
             .await;
         let revoked = cluster.revoked().map(Revoked::in_file).unwrap_or_default();
         let stray_seeds = stray_seeds(cluster, of).await;
-        Survey { membership, nodes, revoked, stray_seeds }
+        Survey { membership, nodes, revoked, stray_seeds, first: cluster.listed_first.clone() }
+    }
+
+    /// The nodes to which the asker's file gives another zone than the log does, each with that zone.
+    ///
+    /// Before format 5, an edit of the file was never logged. Nothing tells such an edit from a later
+    /// `member move --zone`, so in a cluster of that age either zone may be the true one.
+    pub fn zones_in_doubt(&self) -> Vec<(NodeId, &str)> {
+        let listed =
+            self.first.iter().filter(|it| it.format < LogFormat::V5).flat_map(|it| &it.nodes);
+        let differing = listed.filter(|(id, in_file)| {
+            self.membership.nodes.get(id).is_some_and(|logged| {
+                logged.host() == in_file.host()
+                    && !in_file.zone.is_empty()
+                    && zone_key(&logged.zone) != zone_key(&in_file.zone)
+            })
+        });
+        differing.map(|(&id, in_file)| (id, &*in_file.zone)).collect()
     }
 
     /// Whether a server leads or serves in a later epoch than this membership's. An idle node proves

@@ -44,6 +44,7 @@ impl Reports {
             membership: membership.into(),
             revoked: Default::default(),
             stray_seeds: Vec::new(),
+            first: None,
         })
     }
 

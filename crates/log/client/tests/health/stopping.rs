@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gridlog_log_client::admin::health::{StopVerdict, untested_without};
-use gridlog_protocol::NodeId;
+use gridlog_protocol::{LogFormat, Membership, NodeId};
 
 use super::*;
 
@@ -78,4 +78,16 @@ fn a_stop_counts_only_on_links_that_have_worked_since_it_was_asked_for() {
     let acceptors = reports.0.membership.with_role(Role::Acceptor).collect();
     reports.status("proxy-1").process.silent_peers = acceptors;
     reports.expect_stop(&["proxy-0"], Severity::Critical, "no working proxy");
+}
+
+#[test]
+fn a_zone_that_only_the_file_gives_is_in_doubt_in_a_cluster_from_before_format_5() {
+    for (format, is_in_doubt) in [(LogFormat::V4, true), (LogFormat::V5, false)] {
+        let mut reports = three_replicas();
+        let mut first = Membership { format, ..Membership::clone(&reports.0.membership) };
+        first.nodes.get_mut(&first.id_of("acceptor-0-0").unwrap()).unwrap().zone = "east".into();
+        reports.0.first = Some(first.into());
+        let troubles = Health::of(&reports.0, std::time::SystemTime::now()).troubles;
+        assert_eq!(troubles.iter().any(|it| it.kind == Kind::ZoneUnclear), is_in_doubt);
+    }
 }

@@ -78,7 +78,7 @@ async fn judge_stop(names: &[String], config: &ConfigPath) -> anyhow::Result<Sto
     loop {
         let age = asked.elapsed();
         let survey = admin::status(&cluster).await?;
-        let stopped = nodes_named(names, &survey.membership)?;
+        let stopped = nodes_named(names, &survey)?;
         let verdict = StopVerdict::of(&survey, &stopped);
         let untested = untested_without(&survey, &stopped, age);
         let Some(untested) = untested.filter(|_| verdict.severity < Severity::Critical) else {
@@ -91,10 +91,15 @@ async fn judge_stop(names: &[String], config: &ConfigPath) -> anyhow::Result<Sto
 }
 
 /// A name stands for the node that has it, and for all that may fail with such a host or zone.
-fn nodes_named(names: &[String], membership: &Membership) -> anyhow::Result<BTreeSet<NodeId>> {
-    let (sets, mut all) = (membership.fault_sets(), BTreeSet::new());
+/// A node whose zone is in doubt counts in both.
+fn nodes_named(names: &[String], survey: &admin::Survey) -> anyhow::Result<BTreeSet<NodeId>> {
+    let (membership, mut by_file) = (&survey.membership, Membership::clone(&survey.membership));
+    for (node, zone) in survey.zones_in_doubt() {
+        by_file.nodes.entry(node).and_modify(|it| it.zone = zone.into());
+    }
+    let (sets, mut all) = ([membership.fault_sets(), by_file.fault_sets()], BTreeSet::new());
     for name in names {
-        let places = sets.iter().filter(|set| match set.domain {
+        let places = sets.iter().flat_map(|it| it.iter()).filter(|set| match set.domain {
             Domain::Zone => zone_key(&set.name) == zone_key(name),
             _ => membership.machine_key(&set.name) == membership.machine_key(name),
         });

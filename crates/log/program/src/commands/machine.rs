@@ -1,6 +1,7 @@
 //! The orders of `gridlog member` that concern a whole machine.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
@@ -44,7 +45,8 @@ pub async fn add_spare(
     add_on(operator, &order.host, drafts.into(), config).await
 }
 
-/// Gives each node of `old` a twin on `new`, and then drains `old`. It may be repeated if it is cut short.
+/// Gives each node of `old` a twin on `new`, and then drains `old`. It may be repeated if it is cut short,
+/// also with another `new`.
 pub async fn replace(
     operator: &mut Operator,
     old: &str,
@@ -58,6 +60,7 @@ pub async fn replace(
         "a machine that keeps its name needs only to be started"
     );
     let nodes = nodes_on(&membership, old)?;
+    let membership = move_stray_twins(operator, &nodes, &new).await?;
     // A refusal at the last step would leave the twins behind.
     let (mut twins, mut outcome) = (Vec::new(), Membership::clone(&membership));
     for &node in nodes.iter().filter(|&&node| twin_of(&membership, node).is_none()) {
@@ -79,6 +82,46 @@ pub async fn replace(
             .await?;
     }
     drain(operator, old).await
+}
+
+/// Moves to `new` the twins that an earlier attempt has put on another machine, which does not run them.
+async fn move_stray_twins(
+    operator: &mut Operator,
+    nodes: &[NodeId],
+    new: &str,
+) -> anyhow::Result<Arc<Membership>> {
+    let (survey, _) = operator.survey().await?;
+    let (now, mut sketch) = (&survey.membership, Membership::clone(&survey.membership));
+    let mut moved = Vec::new();
+    for &node in nodes {
+        let was = now.nodes.get(&node).context(Stale::NodeRemoved)?;
+        let is_stray = |it: &NodeId| now.machine_key(now.nodes[it].host()) != now.machine_key(new);
+        let Some(id) = twin_of(now, node).filter(is_stray) else { continue };
+        let (twin, other) = (&now.nodes[&id], now.nodes[&id].host());
+        ensure!(
+            survey.nodes[&id].status.is_err() && now.grid.column_of(id).is_none(),
+            "{} has begun to replace {} on {other}; carry on with `--with {other}`",
+            twin.name,
+            was.name
+        );
+        let zone = zone_of_host(now, new).unwrap_or(&was.zone).to_owned();
+        let mut twin = Member { zone, ..twin.clone() };
+        give_ports(operator, &mut twin, new, &sketch)?;
+        sketch.nodes.insert(id, twin.clone());
+        moved.push((id, twin));
+    }
+    let relocate = |next: &mut Membership| {
+        for (id, twin) in &moved {
+            next.nodes.get_mut(id).context(Stale::NodeRemoved)?.clone_from(twin);
+        }
+        Ok(())
+    };
+    let after = operator.change(relocate).await?;
+    for (_, twin) in &moved {
+        eprintln!("moved {} to {}", twin.name, twin.address);
+        operator.explain_start(twin, "an empty folder");
+    }
+    Ok(after)
 }
 
 /// Hands the host's seats and replicas to spares, and removes all its nodes.
@@ -165,10 +208,13 @@ fn twin_of(now: &Membership, node: NodeId) -> Option<NodeId> {
     now.id_of(&twin_name(now, node))
 }
 
-/// It has the old node's ID, so that a repeat of the command finds the twin.
+/// It has the old node's ID, so that a repeat of the command finds the twin. It is never the name of a
+/// twin that has been removed, whose key may have been revoked, or may be on the wrong machine.
 fn twin_name(now: &Membership, node: NodeId) -> String {
     let Member { roles, shard, .. } = &now.nodes[&node];
-    format!("{}-for-{node}", edit::name_stem(roles, *shard))
+    let first = format!("{}-for-{node}", edit::name_stem(roles, *shard));
+    let mut names = std::iter::once(first.clone()).chain((2..).map(|it| format!("{first}-{it}")));
+    names.find(|it| !now.is_former_name(it)).expect("there is no end of names")
 }
 
 fn nodes_on(membership: &Membership, host: &str) -> anyhow::Result<Vec<NodeId>> {
@@ -193,16 +239,7 @@ async fn add_on(
 ) -> anyhow::Result<()> {
     let mut sketch = Membership::clone(&*operator.membership().await?);
     for member in &mut members {
-        let ports = match sketch.nodes.values().all(is_local) {
-            true => {
-                let mut housed = member.clone();
-                operator.house_locally(&mut housed, &sketch)?;
-                ports_of(&housed).collect()
-            }
-            false => unused_ports(&sketch, host),
-        };
-        let [own, http] = ports[..] else { anyhow::bail!("{host} has no free ports") };
-        (member.address, member.http) = (format!("{host}:{own}"), format!("{host}:{http}"));
+        give_ports(operator, member, host, &sketch)?;
         edit::add(&mut sketch, member.clone());
     }
     let names = Vec::from_iter(members.iter().map(|member| &member.name));
@@ -225,6 +262,25 @@ async fn add_on(
         operator.wait_for(node).await?;
     }
     Ok(names.iter().try_for_each(|name| say!("{name}"))?)
+}
+
+fn give_ports(
+    operator: &mut Operator,
+    member: &mut Member,
+    host: &str,
+    of: &Membership,
+) -> anyhow::Result<()> {
+    let ports = match of.nodes.values().all(is_local) {
+        true => {
+            let mut housed = member.clone();
+            operator.house_locally(&mut housed, of)?;
+            ports_of(&housed).collect()
+        }
+        false => unused_ports(of, host),
+    };
+    let [own, http] = ports[..] else { anyhow::bail!("{host} has no free ports") };
+    (member.address, member.http) = (format!("{host}:{own}"), format!("{host}:{http}"));
+    Ok(())
 }
 
 /// The first two that no member on `host` has, from the cluster's lowest up.

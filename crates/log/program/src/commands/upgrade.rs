@@ -93,7 +93,7 @@ mod tests {
         });
         let (nodes, revoked, stray_seeds) = (nodes.collect(), Default::default(), Vec::new());
         let mut next = Membership { format: LogFormat::V3, ..Membership::clone(&membership) };
-        let survey = Survey { membership, nodes, revoked, stray_seeds };
+        let survey = Survey { membership, nodes, revoked, stray_seeds, first: None };
         raise(&mut next, LogFormat::LATEST, &survey)
             .map(|()| next.format)
             .map_err(|it| it.to_string())

@@ -9,7 +9,7 @@ use crate::disk::{LOAD_LIMIT_BYTES, Record};
 use crate::survey::{Download, Expect, ReadAhead, Survey};
 use crate::timeouts::listing_silence;
 use crate::wire::message::{Found, Progress};
-use crate::{Ballot, Context, Incarnation, NodeId, Note, Role, Slot, Ticket};
+use crate::{Ballot, Context, Incarnation, NodeId, Note, Role, Slot, Ticket, Time};
 
 /// One answer for each round trip is no faster than a busy column grows. But the holder's own votes wait
 /// behind these loads, so they are few, and each is meant to fill only half an answer.
@@ -37,6 +37,8 @@ pub(super) struct CatchUp {
     vote_bytes: Option<usize>,
     /// How many attempts in a row have failed before this one.
     failures: u32,
+    /// When the first of those began, or any has last brought something new.
+    pub advanced: Time,
 }
 
 enum Stage {
@@ -49,10 +51,11 @@ impl CatchUp {
     /// `failed` is the last attempt, if that failed. This one then waits longer.
     pub fn new(goal: Goal, from: Slot, failed: Option<CatchUp>, cx: &mut Context) -> CatchUp {
         let failures = failed.as_ref().map_or(0, |it| it.failures.saturating_add(1));
+        let advanced = failed.as_ref().map_or(cx.now, |it| it.advanced);
         let mut download = failed.map_or(Download::new(Role::Acceptor, None), |it| it.download);
         download.clear();
         let stage = Stage::Surveying(goal.survey(from, cx));
-        CatchUp { stage, goal, download, vote_bytes: None, failures }
+        CatchUp { stage, goal, download, vote_bytes: None, failures, advanced }
     }
 
     pub fn on_found(
@@ -73,6 +76,7 @@ impl CatchUp {
                 self.vote_bytes = bytes.checked_div(votes.len()).or(self.vote_bytes);
                 for vote in votes {
                     cx.note(Note::VotesCopied);
+                    self.advanced = cx.now;
                     ledger.vote(vote);
                 }
             }
@@ -90,6 +94,9 @@ impl CatchUp {
     ) -> Option<Outcome> {
         if let Stage::Surveying(survey) = &mut self.stage {
             survey.poll(cx);
+            if self.failures == 0 {
+                self.advanced = survey.heard;
+            }
             if !self.goal.has_heard_enough(survey, voter_in, cx) {
                 let deadline = survey.heard + listing_silence(self.failures, cx);
                 return cx.due(deadline).then_some(Outcome::Failed);

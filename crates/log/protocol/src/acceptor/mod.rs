@@ -358,6 +358,7 @@ impl Acceptor {
         }
         if self.inherited.0 != ticket {
             (self.inherited, self.catch_up) = ((ticket, Slot::default()), None);
+            self.failed_catch_up.iter_mut().for_each(|it| it.advanced = cx.now);
         }
         cx.send(leader, self.report_inherited(cx));
         if self.inherited.1 < through && self.catch_up.is_none() {
@@ -366,14 +367,15 @@ impl Acceptor {
         }
     }
 
-    /// A spare does not begin to copy onto a full disk, and falls silent if a sync of the copy hangs for
+    /// A spare does not begin to copy onto a full disk, and falls silent if the copy stands still for
     /// as long as an absence. The leader then gives up, and can try another spare.
     fn is_unfit_spare(&self, ticket: Ticket, cx: &Context) -> bool {
-        let is_hung = cx.membership.healing.delays.is_some_and(|delays| {
-            self.ledger.sync_delay(cx).as_millis() > delays.absence_ms.into()
+        let copy = self.catch_up.as_ref().or(self.failed_catch_up.as_ref());
+        let is_stalled = copy.zip(cx.membership.healing.delays).is_some_and(|(copy, delays)| {
+            cx.now.since(copy.advanced).as_millis() > delays.absence_ms.into()
         });
         let is_unfit = match self.inherited.0 == ticket {
-            true => is_hung && self.catch_up.is_some(),
+            true => is_stalled,
             false => self.space.is_full,
         };
         is_unfit && cx.membership.grid.column_of(cx.me).is_none()

@@ -309,7 +309,7 @@ impl<R: ReplicaRole> Host<R> {
         let mut status = Status::default();
         self.replica.iter().for_each(|replica| replica.role.status(&self.cx, &mut status));
         let replica = status.replica.unwrap_or_default();
-        let has_room = replica.serving || !self.replica.iter().any(|it| it.role.lacks_disk());
+        let has_room = replica.serving || !self.replica.iter().any(|it| it.role.is_stuck(&self.cx));
         let presence = Presence {
             is_voter: self.voter_in().is_some(),
             is_serving: replica.serving,

@@ -24,8 +24,9 @@ pub trait ReplicaRole {
     /// The log that its state comes from, once it has one. That never changes.
     fn log(&self) -> Option<LogId>;
 
-    /// Whether it has found no room on its disk for a peer's checkpoint, and has not caught up since.
-    fn lacks_disk(&self) -> bool;
+    /// Whether it cannot catch up: its disk has no room for a peer's checkpoint, or it has got nowhere
+    /// for as long as the healer waits to rebuild a replica.
+    fn is_stuck(&self, cx: &Context) -> bool;
 
     fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut ReplicaContext<Self::Job>);
 

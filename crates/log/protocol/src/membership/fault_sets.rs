@@ -11,7 +11,7 @@ use std::net::Ipv6Addr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Member, Membership, NodeId, Role};
+use crate::{Member, Membership, NodeId};
 
 /// A kind of thing that may be lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
@@ -50,7 +50,6 @@ pub struct FaultSets {
     of_node: BTreeMap<NodeId, Vec<usize>>,
     unzoned: BTreeSet<NodeId>,
     servers: BTreeSet<NodeId>,
-    acceptors: Vec<NodeId>,
 }
 
 /// What all the spellings of one host have in common.
@@ -112,8 +111,7 @@ impl Membership {
         for (index, set) in sets.iter().enumerate() {
             set.nodes.iter().for_each(|&node| of_node.entry(node).or_default().push(index));
         }
-        let acceptors = self.with_role(Role::Acceptor).collect();
-        FaultSets { sets, of_node, unzoned, servers, acceptors }
+        FaultSets { sets, of_node, unzoned, servers }
     }
 }
 
@@ -169,17 +167,17 @@ impl FaultSets {
 
     /// Whether `spare` may be the third of a shrunk `column`, which has left the place of `unseated`.
     ///
-    /// A second seat in one host or zone is a write quorum. The column gets that back only if it had it,
-    /// and if the cluster has acceptors in too few hosts or zones for a column without one.
+    /// A second seat in one place is a write quorum. The unseated acceptor may have moved, so that it is
+    /// there now proves nothing. So no host gets a second seat, and a zone only if the cluster has no third.
     pub fn may_grow(&self, spare: NodeId, unseated: NodeId, column: &[NodeId]) -> bool {
-        let has_acceptor =
-            |set: &&FaultSet| self.acceptors.iter().any(|&it| self.is_surely_in(set, it));
-        let has_no_choice = |set: &FaultSet| {
-            self.is_whole_cluster(set)
-                || self.of_kind(set.domain).filter(has_acceptor).count() <= column.len()
+        let has_server =
+            |set: &&FaultSet| self.servers.iter().any(|&it| self.is_surely_in(set, it));
+        let zones = self.of_kind(Domain::Zone).filter(has_server).count();
+        let may_be_shared = |set: &FaultSet| {
+            self.is_whole_cluster(set) || set.domain == Domain::Zone && zones <= column.len()
         };
         let mut shared = self.with(spare).filter(|set| column.iter().any(|&it| set.has(it)));
-        self.may_replace(spare, unseated, column) && shared.all(has_no_choice)
+        self.may_replace(spare, unseated, column) && shared.all(may_be_shared)
     }
 
     /// How many of the `others` share a zone with `node`, and how many share its host.

@@ -41,6 +41,9 @@ pub enum Question {
         after: Slot,
         saved: Slot,
     },
+    /// From a salvage: asks a replica that has diverged to answer this connection all the same. The
+    /// answer is `OnDisk`.
+    DespiteDivergence,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +68,8 @@ pub enum Answer {
     /// This replica cannot help, so another should be asked.
     Unable,
     Held,
+    /// The slot up to which the files can recreate the state, right or wrong.
+    OnDisk(Slot),
 }
 
 /// One of the files of a checkpoint. They sort in the order in which they may be replaced.

@@ -13,7 +13,7 @@ pub struct Presence {
     pub is_serving: bool,
     /// Its replica's state differs from a peer's.
     pub has_diverged: bool,
-    /// How much state it can hold. Zero for a replica whose disk has no room for its shard.
+    /// How much state it can hold. Zero for a replica that is stuck in copying its shard.
     pub state_limit_bytes: u64,
     /// From a leader node: those that have lately answered its own roll call.
     pub hears: Vec<NodeId>,

@@ -35,9 +35,7 @@ impl Trust {
     pub fn of(from: NodeId, name: Option<&str>, me: NodeId, membership: &Membership) -> Trust {
         match membership.nodes.get(&from) {
             _ if from == me => Trust::Impostor,
-            None if name.is_some_and(|name| membership.former_names.contains(name)) => {
-                Trust::Removed
-            }
+            None if name.is_some_and(|name| membership.is_former_name(name)) => Trust::Removed,
             None => Trust::Outsider,
             Some(member) if name.is_some_and(|name| name != member.name) => Trust::Impostor,
             Some(member) if member.is_trusted() => Trust::Server,

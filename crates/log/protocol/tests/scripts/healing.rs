@@ -102,3 +102,16 @@ fn an_heir_has_several_fetches_open_once_it_knows_how_large_the_votes_are() {
     c.run_ms(30);
     assert_eq!(c.sent("a4 > a Fetch").len(), 1 + 4);
 }
+
+#[test]
+fn a_spare_that_answers_but_copies_nothing_makes_way_for_the_next() {
+    for lost in ["a4 > a List", "a > a4 Votes"] {
+        let mut c = Cluster::new(Shape { spares: 2, ..MAJORITY });
+        c.reconfigure(|next| next.healing.delays = Some(HealingDelays::DEFAULT)).unwrap();
+        c.lose(lost);
+        c.run_ms(3000);
+        c.crash("a3");
+        c.run_ms(30_000);
+        assert!(is_seated(&mut c, "a5"), "without {lost}");
+    }
+}

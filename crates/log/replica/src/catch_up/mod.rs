@@ -426,7 +426,10 @@ impl Replica {
             return;
         };
         match (result, &mut catch_up.stage) {
-            (Ok(()), Stage::StateTransfer(download)) => download.on_stored(),
+            (Ok(()), Stage::StateTransfer(download)) => {
+                self.copied_at = cx.now;
+                download.on_stored()
+            }
             (Ok(()), _) => {}
             (Err(Unstored::Spoiled), _) => {
                 tracing::warn!(peer = %catch_up.peer(), "a peer's checkpoint file is damaged");

@@ -23,6 +23,8 @@ const MAX_UNANSWERED: usize = 64;
 /// The disk is given at most this many at a time that ask for data, which is one peer's window. Each
 /// answer may take over a megabyte, and waits in memory until the role has sent it.
 const MAX_READING: usize = 16;
+/// A salvage uses one connection at a time to each replica, and older ones are forgotten.
+const MAX_SALVAGERS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct CatchUpSource {
@@ -32,6 +34,8 @@ pub(crate) struct CatchUpSource {
     /// Operators' questions that the disk has not answered yet, each with where to send the answer
     /// and what it holds.
     orders: BTreeMap<Ticket, ((ConnId, Tag), Hold)>,
+    /// The latest connections that have sent [`Question::DespiteDivergence`].
+    salvagers: VecDeque<ConnId>,
     /// When the hold on the journal expires, and when the hold on the snapshots does.
     journal_until: Option<Time>,
     snapshots_until: Option<Time>,
@@ -73,6 +77,21 @@ impl CatchUpSource {
             self.reading.push_back(!matches!(question, Question::Hold { .. }));
             cx.assign(Job::Answer { to, ticket, question });
         }
+    }
+
+    pub fn admit_salvager(
+        &mut self,
+        (conn, tag): (ConnId, Tag),
+        on_disk: Slot,
+        cx: &mut JobContext,
+    ) {
+        self.salvagers.truncate(MAX_SALVAGERS - 1);
+        self.salvagers.push_front(conn);
+        cx.answer(conn, &Response::ReplicaAnswer { tag, answer: Answer::OnDisk(on_disk) });
+    }
+
+    pub fn is_salvager(&self, conn: ConnId) -> bool {
+        self.salvagers.contains(&conn)
     }
 
     /// Handles an operator's question. `question` is `None` if the replica is not fit to be copied.

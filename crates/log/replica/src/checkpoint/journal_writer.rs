@@ -367,6 +367,7 @@ impl<F: Fs> JournalWriter<F> {
                 Err(error) => return Err(error),
             },
             Question::Hold { .. } => Answer::Held,
+            Question::DespiteDivergence => Answer::Unable,
             Question::Spoiled => {
                 self.on_spoiled(&"a copy of a file did not match its hash");
                 Answer::Unable

@@ -164,7 +164,8 @@ impl Kind {
             Kind::ReplicaDiverged => {
                 "Run `gridlog verify`. If a majority agrees, stop the other replica, move its \
                  `replica` folder aside and start it again. Otherwise start the shard's other \
-                 replicas, or remove the wrong one with `gridlog member remove`. Delete nothing."
+                 replicas, or remove the wrong one with `gridlog member remove`. Delete nothing. \
+                 Until then the log is not trimmed past it, so writes may stop."
             }
             Kind::NodeDown => {
                 "Read its log and start it again. If its machine is lost, use `gridlog member \

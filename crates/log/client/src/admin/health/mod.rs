@@ -25,7 +25,7 @@ use super::Survey;
 
 const MAX_NAMES_LISTED: usize = 6;
 /// A disk or a replica that has got nowhere for this long is stalled, and not just slow or in a failover.
-const STALL: Duration = Duration::from_secs(3);
+pub const STALL: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Health {

@@ -5,6 +5,7 @@ use gridlog_protocol::membership::{FaultSet, FaultSets};
 use gridlog_protocol::{Member, Membership, NodeId, Role};
 
 use super::{Finding, Kind};
+use crate::admin::Survey;
 
 /// A host that holds every copy of something is not blamed for its zones as well.
 pub fn findings(membership: &Membership) -> Vec<Finding> {
@@ -62,4 +63,15 @@ fn unclear_zone(host: &FaultSet, membership: &Membership, sets: &FaultSets) -> O
         _ => return None,
     };
     Some(Finding::new(Kind::ZoneUnclear, format!("host {}", host.name), detail))
+}
+
+pub fn unlogged_zones(survey: &Survey) -> impl Iterator<Item = Finding> {
+    survey.zones_in_doubt().into_iter().map(|(node, in_file)| {
+        let Member { name, zone, .. } = &survey.membership.nodes[&node];
+        let detail = format!(
+            "the configuration gives the zone {in_file:?}, but trimming and healing go by {zone:?}; \
+             if that is right, correct the file instead"
+        );
+        Finding::new(Kind::ZoneUnclear, name, detail)
+    })
 }

@@ -21,6 +21,7 @@ pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
         .chain(disks_in_doubt(survey))
         .chain(shards(survey))
         .chain(placing::findings(&survey.membership))
+        .chain(placing::unlogged_zones(survey))
 }
 
 /// Whether the node has answered, and passes `test`.

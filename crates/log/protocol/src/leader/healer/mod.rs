@@ -60,6 +60,7 @@ impl Healer {
         if before.iter().any(|node| !self.seated.contains(node) && self.roll.missed(*node) > 0) {
             self.unseatings.push_back(self.calls);
         }
+        self.roll.doubt_blanks_beside_successors(now);
         self.failures.clear();
         self.obstacles.clear();
     }

@@ -75,11 +75,15 @@ impl Plan<'_> {
     /// be removable until they have been rebuilt.
     ///
     /// Unless the shard `is_short` of copies, a replica that has yet to be started is left to the
-    /// operator who added it.
+    /// operator who added it, and a slow successor is waited for.
     fn rebuild(&self, replicas: &[NodeId], is_short: bool) -> Option<Proposal> {
         let pairs = || self.now.replacements().filter(|(old, _)| replicas.contains(old));
         let is_rebuilding = |&(_, new): &_| {
-            !self.is_serving(new) && !self.roll.is_absent(new) && !self.lacks_disk(new)
+            let is_passed_over = is_short && self.is_slow(new);
+            !(self.is_serving(new)
+                || self.roll.is_absent(new)
+                || self.is_stuck(new)
+                || is_passed_over)
         };
         if pairs().any(|pair| is_rebuilding(&pair)) {
             return None;
@@ -138,24 +142,27 @@ impl Plan<'_> {
         }
         let unsaved = self.roll.calls_serving_unsaved(new);
         let has_failed =
-            self.lacks_disk(new) || self.roll.missed(new).max(unsaved) >= self.calls_to_rebuild;
+            self.is_stuck(new) || self.roll.missed(new).max(unsaved) >= self.calls_to_rebuild;
         let others = Vec::from_iter(replicas.into_iter().filter(|&it| it != new));
-        if self.roll.is_absent(new)
+        if has_failed
             && !self.is_serving(old)
             && self.roll.lost_successors(old) + 1 >= MOST_LOST_SUCCESSORS
         {
             return obstacle(&format!(
-                "{MOST_LOST_SUCCESSORS} successors have died, so no other spare is tried until you \
-                 start or remove {new_name}"
+                "{MOST_LOST_SUCCESSORS} successors have failed, so no other spare is tried until you \
+                 mend or remove {new_name}"
             ));
         }
         if has_failed && (self.is_serving(old) || self.blank_for(old, &others).is_some()) {
             return Some(Ok(Repair::Remove(new)));
         }
-        if self.lacks_disk(new) || unsaved >= CALLS_PER_ABSENCE {
+        if self.is_stuck(new) || unsaved >= CALLS_PER_ABSENCE {
             return obstacle(&format!(
-                "the disk of its successor {new_name} is too full or too slow"
+                "the disk of its successor {new_name} is too full or too slow, or its link is bad"
             ));
+        }
+        if self.is_slow(new) && !self.roll.is_absent(new) {
+            return obstacle(&format!("its successor {new_name} is slow to copy the shard"));
         }
         None
     }
@@ -257,7 +264,11 @@ impl Plan<'_> {
         self.now.has_flag(replica, Flag::Unstarted) && self.roll.calls_known(replica) == 0
     }
 
-    fn lacks_disk(&self, replica: NodeId) -> bool {
+    fn is_slow(&self, successor: NodeId) -> bool {
+        self.roll.calls_without_saving(successor) >= self.calls_to_rebuild
+    }
+
+    fn is_stuck(&self, replica: NodeId) -> bool {
         self.roll.word(replica).is_some_and(|word| word.state_limit_bytes == 0)
     }
 

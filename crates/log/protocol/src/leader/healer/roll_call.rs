@@ -26,7 +26,7 @@ struct Record {
     missed: u64,
     /// How many calls have ended since it was first heard.
     known: u64,
-    /// For a replica: its successor at the last call, and how many have been removed as absent since
+    /// For a replica: its successor at the last call, and how many have been removed since
     /// the replica itself was last saving.
     successor: Option<NodeId>,
     lost_successors: u32,
@@ -50,6 +50,16 @@ impl RollCall {
         self.0.entry(from).and_modify(|it| it.missed = 0);
     }
 
+    /// A blank node has less memory once its host has a new replica, so it must answer afresh.
+    pub fn doubt_blanks_beside_successors(&mut self, now: &Membership) {
+        let hosts = Vec::from_iter(now.replacements().map(|(_, new)| now.nodes[&new].host()));
+        for (&id, _) in
+            now.nodes.iter().filter(|(_, it)| it.is_blank() && hosts.contains(&it.host()))
+        {
+            self.0.entry(id).and_modify(|it| it.answered_in_a_row = 0);
+        }
+    }
+
     /// Records which replicas are saving the log, by the reports that trimming goes by.
     pub fn note_saving(&mut self, is_saving: impl Fn(NodeId) -> bool) {
         for (&node, it) in &mut self.0 {
@@ -69,7 +79,6 @@ impl RollCall {
     /// Ends one call, and returns the nodes to ask in the next.
     pub fn next_call(&mut self, membership: &Membership) -> Vec<NodeId> {
         let is_watched = |role| matches!(role, Role::Leader | Role::Acceptor | Role::Replica);
-        self.count_lost_successors(membership);
         self.0.retain(|id, _| membership.nodes.contains_key(id));
         let has_answered = |node| self.0.get(&node).is_some_and(|it| it.has_answered);
         let counts = membership.grid.is_read_quorum(has_answered);
@@ -82,19 +91,18 @@ impl RollCall {
         }
         for (&id, member) in &membership.nodes {
             if member.is_blank() || member.roles.iter().copied().any(is_watched) {
-                self.0.entry(id).or_default().successor =
-                    membership.healing.successors.get(&id).copied();
+                let it = self.0.entry(id).or_default();
+                let is_lost = it.successor.is_some_and(|new| !membership.nodes.contains_key(&new));
+                it.lost_successors += u32::from(is_lost);
+                it.successor =
+                    membership.replacements().find(|pair| pair.0 == id).map(|pair| pair.1);
+                if member.is_blank() {
+                    // It has nothing to save until it becomes a successor.
+                    it.without_saving = 0;
+                }
             }
         }
         self.0.keys().copied().collect()
-    }
-
-    fn count_lost_successors(&mut self, membership: &Membership) {
-        let is_lost = |new| !membership.nodes.contains_key(&new) && self.is_absent(new);
-        let bereft = self.0.iter().filter(|(_, it)| it.successor.is_some_and(is_lost));
-        for old in Vec::from_iter(bereft.map(|(&old, _)| old)) {
-            self.0.entry(old).and_modify(|it| it.lost_successors += 1);
-        }
     }
 
     /// The nodes that answered this node's own last call. Hearsay is left out, or two leader nodes

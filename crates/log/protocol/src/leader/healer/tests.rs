@@ -496,7 +496,40 @@ fn a_shard_that_ends_every_successor_does_not_use_up_every_spare() {
     }
     rig.stop("yb2");
     assert_eq!(rig.heal(3 * REBUILD), "");
-    assert!(rig.is_blocked_by("3 successors have died"));
+    assert!(rig.is_blocked_by("3 successors have failed"));
     rig.now = Repair::Remove(rig.named("yb2")[0]).after(&rig.now);
     assert_eq!(rig.heal(1), "rebuilding yr0 on yb3");
+}
+
+#[test]
+fn an_unseated_acceptor_that_has_moved_to_the_host_of_a_seat_is_not_seated_again() {
+    let mut rig = Rig::new();
+    rig.now.grid.columns.truncate(1);
+    rig.now.nodes.values_mut().for_each(|it| it.zone.clear());
+    rig.stop("ya xa1 za1 xs ys zs");
+    assert_eq!(rig.heal(2 * ABSENCE), "shrinking the grid by unseating ya0");
+    rig.now.aliases.insert("ya0".into(), "xa0".into());
+    rig.start("ya0");
+    assert_eq!(rig.heal(REBUILD), "");
+}
+
+#[test]
+fn a_successor_that_takes_long_holds_up_no_rebuild_that_trimming_needs() {
+    let mut rig = Rig::new();
+    rig.stop("yr0");
+    rig.heal(REBUILD);
+    rig.stop("zr0");
+    assert_eq!(rig.heal(REBUILD - 1), "");
+    assert_eq!(rig.heal(1), "rebuilding zr0 on zb0");
+    assert!(rig.is_blocked_by("yb0 is slow"));
+}
+
+#[test]
+fn a_blank_node_beside_a_new_successor_is_judged_by_the_memory_that_it_has_left() {
+    let mut rig = Rig::new();
+    rig.member("yb1").address = "yb0:3".into();
+    rig.stop("yr0 yr1 yb2");
+    assert_eq!(rig.heal(REBUILD + 1), "rebuilding yr0 on yb0");
+    rig.word("yb1").state_limit_bytes = 500;
+    assert_eq!(rig.heal(ABSENCE), "");
 }
