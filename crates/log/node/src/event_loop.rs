@@ -276,10 +276,6 @@ impl EventLoop {
         if membership.id_of(&self.member.name).is_none_or(|named| named == cx.me) {
             self.cache.keep(membership.clone(), cx.readdressing.clone());
         }
-        // A node that runs on after a move would make its old and its new host pass for one machine.
-        if membership.nodes.get(&cx.me).is_some_and(|it| it.host() != self.member.host()) {
-            self.edge.host.host_id = None;
-        }
         match membership.nodes.get(&cx.me) {
             Some(member) if member.address != self.member.address && !self.is_pinned => {
                 return Err(NodeError::Moved(member.address.clone()));

@@ -1,7 +1,7 @@
 """A spare host has two blank nodes, one for each shard. No `memory_limit_mib` is set. Its zone loses a replica of each.
 
-A successor's memory limit "must be within 2% of its shard's, or above it", and a host's replicas must fit in it together.
-With CONTROL=1 the second blank node is on a host of its own.
+A successor's memory limit "must be within 2% of its shard's, or above it", and a host's replicas must fit in it
+together. With CONTROL=1 the second blank node is on a host of its own.
 """
 
 import re
