@@ -93,10 +93,14 @@ func (p *player) play(ctx context.Context, files *gridlog.Client, words []string
 		err = files.Rename(ctx, words[1], words[2], gridlog.RenameOptions{})
 	case "delete_all":
 		err = files.DeleteAll(ctx, words[1], always)
+	case "break_all":
+		err = files.DeleteAll(ctx, words[1], gridlog.If{BreakLeases: true})
 	case "set_trash":
 		err = files.SetTrash(ctx, words[1], seconds)
 	case "stop_collecting":
 		err = files.StopCollecting(ctx, words[1])
+	case "abandon_collecting":
+		err = files.AbandonCollecting(ctx, words[1])
 	default:
 		return "no such step"
 	}

@@ -13,7 +13,7 @@ FIRST, SECOND = os.environ["FAULTS"].split(",")
 
 
 def scenario():
-    with small(*"--leaders 3 --proxies 3 --batchers 3".split(), hosts=THREE_HOSTS) as cluster:
+    with small("--leaders", 3, "--proxies", 3, "--batchers", 3, hosts=THREE_HOSTS) as cluster:
 
         def cut_off(host):
             network.firewall(*network.between([host], [it for it in [*THREE_HOSTS, "127.0.0.1"] if it != host]))

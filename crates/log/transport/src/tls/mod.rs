@@ -2,14 +2,17 @@
 //! certificate says what its [`Holder`] is.
 
 mod authority;
+mod callees;
 mod callers;
 mod chain;
 mod grants;
 mod holder;
+mod introduction;
 mod peer;
 mod revocation;
 mod signer;
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -18,11 +21,13 @@ use std::time::{Duration, SystemTime};
 use std::{fmt, io, thread};
 
 pub use authority::{Authority, holder_in};
+use callees::Shunned;
 pub use callers::{Caller, Callers};
 use grants::Grants;
 pub use grants::record_grant;
 pub use holder::{Grant, Holder, Kind};
-pub use peer::{Peer, RulesVersion};
+pub use introduction::{Introduction, SIGNS_NAME, Signature, sign_name};
+pub use peer::{Peer, RulesVersion, VERIFICATIONS_PER_ROUND};
 pub use revocation::{Revoked, revoke, revoked_along_with, revoked_in};
 use revocation::{Rules, Unrevoked};
 use rustls::client::{Resumption, WebPkiServerVerifier};
@@ -120,16 +125,20 @@ struct Shared {
     is_followed: Mutex<bool>,
     /// How often the authorities or the grants in `loaded` have changed.
     verifier_changes: AtomicUsize,
+    /// Likewise for the volumes in the holder's own certificate.
+    own_grant_changes: AtomicUsize,
 }
 
 struct Loaded {
     pems: [Vec<u8>; 2],
     holder: Holder,
+    granted: Option<Arc<BTreeSet<String>>>,
     expiry: SystemTime,
     authority_expiry: Option<SystemTime>,
     authorities: Arc<RootCertStore>,
     grants: Grants,
     verifier: Arc<dyn ClientCertVerifier>,
+    of_servers: Arc<Unrevoked<WebPkiServerVerifier>>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
 }
@@ -139,8 +148,16 @@ impl Tls {
         let (revoked, callers) = (Arc::<Revoked>::default(), Arc::default());
         let pems = [files.read_authorities(&revoked)?, read(&files.identity)?];
         let loaded = Mutex::new(Loaded::new(&files, pems, SystemTime::now(), &revoked, &callers)?);
-        let (is_followed, verifier_changes) = Default::default();
-        Ok(Tls(Arc::new(Shared { files, loaded, revoked, callers, is_followed, verifier_changes })))
+        let (is_followed, verifier_changes, own_grant_changes) = Default::default();
+        Ok(Tls(Arc::new(Shared {
+            files,
+            loaded,
+            revoked,
+            callers,
+            is_followed,
+            verifier_changes,
+            own_grant_changes,
+        })))
     }
 
     /// Takes up the files if they have changed, and says whether they had.
@@ -173,6 +190,9 @@ impl Tls {
         let mut loaded = self.loaded();
         let is_same = loaded.authorities.roots == renewed.authorities.roots
             && loaded.grants == renewed.grants;
+        self.0
+            .own_grant_changes
+            .fetch_add(usize::from(loaded.holder != renewed.holder), Ordering::Release);
         *loaded = renewed;
         self.0.verifier_changes.fetch_add(usize::from(!is_same), Ordering::Release);
         Ok(true)
@@ -211,6 +231,17 @@ impl Tls {
 
     pub fn holder(&self) -> Holder {
         self.loaded().holder.clone()
+    }
+
+    /// The only volumes that the certificate in use covers, unless it covers all.
+    pub fn granted(&self) -> Option<Arc<BTreeSet<String>>> {
+        self.loaded().granted.clone()
+    }
+
+    /// Changes with [`granted`](Self::granted). A connection keeps the rights of its handshake.
+    #[inline]
+    pub fn grant_version(&self) -> usize {
+        self.0.own_grant_changes.load(Ordering::Acquire)
     }
 
     /// Whoever keeps a connection open must [check](Peer::check) it again when this changes.
@@ -305,8 +336,12 @@ impl Loaded {
         verifier.verify_client_cert(leaf, intermediates, unix_time(time))?;
 
         let grants = Grants::of(&pems[0]);
-        let rules =
-            Rules { revoked: revoked.clone(), grants: grants.clone(), callers: callers.clone() };
+        let rules = Rules {
+            revoked: revoked.clone(),
+            grants: grants.clone(),
+            callers: callers.clone(),
+            shunned: None,
+        };
         let verifier = Arc::new(Unrevoked(verifier, rules.clone()));
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -314,16 +349,22 @@ impl Loaded {
             .with_single_cert(chain.clone(), key.clone_key())?;
         let of_servers =
             WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let of_servers = Arc::new(Unrevoked(of_servers, rules));
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Unrevoked(of_servers, rules)))
+            .with_custom_certificate_verifier(of_servers.clone())
             .with_client_auth_cert(chain, key)?;
         // A resumed session would carry an old certificate's rights past its renewal.
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();
         let (client, server) = (Arc::new(client), Arc::new(server));
+        let granted = match &holder.kind {
+            Kind::Client(Grant::Only(volumes)) => Some(Arc::new(volumes.clone())),
+            _ => None,
+        };
         Ok(Loaded {
+            granted,
             pems,
             holder,
             expiry,
@@ -331,6 +372,7 @@ impl Loaded {
             authorities: roots,
             grants,
             verifier,
+            of_servers,
             client,
             server,
         })
