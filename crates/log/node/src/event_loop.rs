@@ -23,6 +23,7 @@ use crate::heartbeats::{TICK, duties, heartbeat_period};
 use crate::inbox::News;
 use crate::recent::RecentRequests;
 use crate::resume::ResumeFile;
+use crate::share::Share;
 use crate::snapshot::Snapshot;
 use crate::stopwatch::Stopwatch;
 use crate::votes::VoteWriter;
@@ -51,6 +52,8 @@ pub struct EventLoop {
     pub member: Member,
     /// It was told where to listen, whatever the membership says.
     pub is_pinned: bool,
+    /// Whether its memory limit is its [`Share`] of the machine, and not a configured one.
+    pub shares_memory: bool,
     pub phase: Phase,
     /// The zero of the roles' clock.
     pub started: Instant,
@@ -299,6 +302,11 @@ impl EventLoop {
             }
             Some(member) if member.shard != self.member.shard => {
                 return Err(NodeError::GivenAShard);
+            }
+            // The healer judges a blank node by the limit that it would have as a replica.
+            Some(member) if member.is_blank() && self.shares_memory => {
+                self.edge.host.cx.settings.state_limit_bytes =
+                    Share::of(cx.me, &membership).state_bytes;
             }
             Some(_) => {}
             None => {

@@ -18,7 +18,7 @@ impl Shunned {
     pub fn contains(&self, name: &str) -> bool {
         match self.membership.id_of(name) {
             Some(node) => self.includes_sidecars && !self.membership.nodes[&node].is_trusted(),
-            None => self.membership.former_names.contains(name),
+            None => self.membership.is_former_name(name),
         }
     }
 }
