@@ -231,8 +231,12 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         let has_hidden_work = round.repeat_through.is_some() || round.has_deferred_reads;
         let is_small = !has_hidden_work && round.size_bytes() <= SMALL_ROUND_BYTES;
         // While the copy guard is armed a round may have to wait, which the calling thread must
-        // not.
-        if alone && is_small && !self.journal_writer.copy_guard.is_armed() {
+        // not. Only the lanes' threads compact.
+        if alone
+            && is_small
+            && !self.journal_writer.copy_guard.is_armed()
+            && !self.lanes.is_compacting()
+        {
             return self.finish(&round, self.lanes.run_all(&round));
         }
         let parts = Mutex::new(Vec::with_capacity(lanes.len()));
@@ -251,7 +255,9 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
     fn finish(&self, round: &Round, outcome: Outcome) {
         self.journal_writer.offer(&round.slots, &outcome.state_hashes);
         if let Some(measurement) = &outcome.measurement {
-            self.journal_writer.copy_guard.on_measured(measurement.usage.state_bytes);
+            let state_bytes = measurement.usage.state_bytes;
+            self.journal_writer.copy_guard.on_measured(state_bytes);
+            self.lanes.review_compaction(state_bytes);
         }
         self.emit(Event::Ran(outcome));
         self.board.unfinished_rounds.fetch_sub(1, AcqRel);
@@ -276,6 +282,10 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                     let longest = self.journal_writer.tuning.reply_wait.saturating_mul(UNEVENNESS);
                     let grace = (start.elapsed() * UNEVENNESS).min(longest);
                     ahead.push_back((Instant::now() + grace, Arc::downgrade(&running)));
+                    // Moving a page that a checkpoint shares makes a copy.
+                    if !self.journal_writer.copy_guard.is_armed() {
+                        self.lanes.compact(index, running.round.size_bytes());
+                    }
                 }
                 Task::Help(reads) => self.lanes.help(&reads, &mut output),
                 Task::ReleaseMemory(done) => {

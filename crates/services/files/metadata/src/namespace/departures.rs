@@ -24,6 +24,13 @@ const MOST_ENTRIES_EXAMINED: u64 = 256;
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departures(Vec<(u64, Departure)>);
 
+impl Departures {
+    pub fn size_bytes(&self) -> u64 {
+        let row_bytes = |volume: &str| 2 * size_of::<(u64, Departure)>() + volume.len();
+        self.0.iter().map(|(_, it)| row_bytes(&it.volume) as u64).sum()
+    }
+}
+
 impl Namespace {
     /// Whether this partition may have a leased file that `rename` would take to another volume.
     #[inline]

@@ -1,5 +1,6 @@
 //! A partition that has been stopped for memory does not grow, and can still be emptied.
 
+use gridlog_machine::parts::{Costs, Reclaiming};
 use gridlog_machine::{Growth, StateMachine, codec};
 use gridlog_metadata::api::*;
 use gridlog_metadata::{ImportBatch, NewEntry};
@@ -166,4 +167,61 @@ fn no_sequence_of_operations_grows_a_stopped_partition() {
         }
     }
     assert!(succeeded > 500, "only {succeeded} writes succeeded");
+}
+
+#[test]
+fn deleting_files_that_are_collected_takes_no_more_than_was_reserved() {
+    let mut service = Service::with(&["/v/", "/v/d/"]);
+    (service.at.wall_ms, service.at.log_ms) = (WALL_MS, 1 << 30);
+    let paths = Vec::from_iter((0..200).map(|it| format!("/v/d/{it:0width$}", width = it % 40)));
+    paths.iter().for_each(|path| _ = service.run(create(path, 0)).unwrap());
+    let reserved = |service: &mut Service| {
+        service.partition(partition_of("v")).reserved_bytes().iter().map(|it| it.1).sum::<u64>()
+    };
+    assert_eq!(reserved(&mut service), 0);
+    service.run(Op::CollectSet { path: "/v", collection: Some(Collection::Files) }).unwrap();
+    for path in &paths {
+        let before = size_of_volume(&mut service, "v") + reserved(&mut service);
+        service.run(delete(path)).unwrap();
+        assert!(size_of_volume(&mut service, "v") + reserved(&mut service) <= before + 1, "{path}");
+    }
+    assert_eq!(reserved(&mut service), 0);
+}
+
+#[test]
+fn compaction_goes_through_all_entries_in_small_steps_and_changes_none() {
+    let mut service = Service::with(&["/v/", "/v/a/", "/v/b/"]);
+    for number in 0..1000 {
+        service.run(create(&format!("/v/{}/{number:0100}", ["a", "b"][number % 2]), 0)).unwrap();
+    }
+    let before = service.partition(partition_of("v")).clone();
+    let (mut after, mut cursor, mut steps) = (before.clone(), Some(Vec::new()), 0);
+    while let Some(from) = cursor {
+        (cursor, steps) = (after.compact(&from, &mut 1), steps + 1);
+        assert!(steps < 100);
+    }
+    let [mut old, mut new] = [Vec::new(), Vec::new()];
+    before.checkpoint(&mut old).and(after.checkpoint(&mut new)).unwrap();
+    assert!(steps > 1000 / 64 && old == new && after.audit().is_ok());
+}
+
+/// The home of a volume that has lost a leased file to a rename, and has then been deleted.
+fn home_of_deleted_volume() -> gridlog_metadata::Namespace {
+    let mut service = Service::with(&["/v/", "/v/d/", "/v/d/f", "/w/"]);
+    let token = service.acquire("/v/d/f", 60_000).unwrap();
+    service.run(rename("/v/d", "/w/d")).and(service.run(delete("/v"))).unwrap();
+    service.run(Op::LeaseRelease { path: "/w/d/f", token }).unwrap();
+    service.partition(partition_of("v")).clone()
+}
+
+#[test]
+fn the_departure_of_a_lease_is_counted_and_leaves_its_partition_dormant() {
+    let home = home_of_deleted_volume();
+    assert!(home.is_dormant() && home.size_bytes() > 0);
+}
+
+#[test]
+#[should_panic(expected = "deleted-volumes-keep-their-memory")]
+fn a_deleted_volume_keeps_nothing_once_its_leases_have_ended() {
+    assert_eq!(home_of_deleted_volume().size_bytes(), 0, "deleted-volumes-keep-their-memory");
 }
