@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use gridlog_log_client::{Call, Client, Failure, Identity};
@@ -19,6 +19,8 @@ use crate::store::Store;
 const FOLLOW_WAIT: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(16);
 /// A follower that is behind reads up to this many pages at once.
 const PAGES_AT_ONCE: usize = 6;
+/// It asks only for as many as should arrive in this time. Pages that time out would still fill its link.
+const READ_AHEAD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -123,6 +125,7 @@ impl Streams {
             next: from,
             backlog: None,
             ahead: VecDeque::new(),
+            time_per_page: Duration::ZERO,
         }
     }
 
@@ -233,6 +236,8 @@ pub struct Follower {
     backlog: Option<Backlog>,
     /// Pages that have been read early, in order. They may overlap, and have gaps between them.
     ahead: VecDeque<Page>,
+    /// Of the last read, or of the last few that were made at once.
+    time_per_page: Duration,
 }
 
 #[derive(Debug)]
@@ -248,7 +253,9 @@ impl Follower {
     /// went before it had read them.
     pub async fn next(&mut self) -> Result<Page, Error> {
         if let Some(backlog) = self.backlog.take().filter(|_| self.ahead.is_empty()) {
+            let began = Instant::now();
             self.ahead = self.read_ahead(backlog).await;
+            self.time_per_page = began.elapsed() / self.ahead.len().max(1) as u32;
         }
         if let Some(page) = self.take_ahead() {
             return Ok(page);
@@ -266,7 +273,10 @@ impl Follower {
     /// Asks once, without waiting. The page may be empty, and is `None` until the stream exists.
     pub async fn poll(&mut self) -> Result<Option<Page>, Error> {
         let is_at = |end| self.next.is_none_or(|next| next == end);
-        let (next, page) = match self.streams.read(&self.stream, self.next).await {
+        let began = Instant::now();
+        let outcome = self.streams.read(&self.stream, self.next).await;
+        self.time_per_page = began.elapsed();
+        let (next, page) = match outcome {
             Ok(page) => (page.positions.end, Some(page)),
             Err(Error::Rejected(Rejection::NotFound)) if is_at(0) => (0, None),
             Err(Error::Rejected(Rejection::Deleted { end })) if is_at(end) => (end, None),
@@ -285,7 +295,12 @@ impl Follower {
         // A gap would cost another trip, so the pages overlap a little.
         let starts = positions.step_by((records_in_a_page - records_in_a_page / 32) as usize);
         let read = |from| self.streams.read(&self.stream, Some(from));
-        join_all(starts.take(PAGES_AT_ONCE).map(read)).await.into_iter().flatten().collect()
+        let pages = READ_AHEAD.div_duration_f32(self.time_per_page) as usize;
+        join_all(starts.take(pages.clamp(1, PAGES_AT_ONCE)).map(read))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     fn take_ahead(&mut self) -> Option<Page> {

@@ -2,8 +2,10 @@
 
 The link carries that in 13 s. The follower must have every record within 60 s, and a plain read must succeed too.
 The control's link has 8 Mbit/s, and its stream is four times as long.
+LONG=1 has 10 MB, which is more than a follower reads ahead.
 """
 
+import os
 import re
 import subprocess
 
@@ -11,7 +13,7 @@ from harness.case import CONTROL, main, now, shell, short
 from harness.cluster import Hosts
 
 MBIT = 8 if CONTROL else 2
-RECORDS = 1500 * MBIT
+RECORDS = (5000 if os.environ.get("LONG") == "1" else 1500) * MBIT
 
 
 def scenario():
