@@ -1,7 +1,8 @@
 //! Tells answers that wait for a thin link from answers that are lost.
 //!
-//! While one frame is slowly arriving, the answers behind it cannot come. To send their requests again,
-//! or to move to other nodes, would only put more copies of those answers on the same link.
+//! While one frame is slowly arriving, the answers behind it cannot come. To send their requests again
+//! would only put more copies of those answers on the same link. The thin link may be the node's, so the
+//! session tries other nodes once.
 
 use std::time::Duration;
 
@@ -19,10 +20,13 @@ pub struct LongAnswers {
 }
 
 impl LongAnswers {
-    /// Bytes have arrived of a frame that `began` earlier. They may have completed it.
+    /// Bytes have arrived of a frame that `began` earlier. The piece `is_last` if it leaves no frame unfinished.
     pub fn on_piece(&mut self, began: Time, is_last: bool, patience: Duration, now: Time) {
         if now.since(began) > patience / 2 {
-            self.held_up_until = now + patience * if is_last { 1 } else { LONGEST_PAUSE };
+            self.held_up_until = now + patience * LONGEST_PAUSE;
+        }
+        if is_last {
+            self.held_up_until = self.held_up_until.min(now + patience);
         }
     }
 

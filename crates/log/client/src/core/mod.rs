@@ -240,7 +240,7 @@ impl Session {
         });
         if let Some(began) = frame_began {
             let patience = self.requests.settings.patience;
-            self.requests.long_answers.on_piece(began, has_frame_ended, patience, now);
+            self.requests.long_answers.on_piece(began, !reader.is_within_frame(), patience, now);
         }
         if self.requests.in_flight() < in_flight {
             self.steering.on_outcomes(id, now);

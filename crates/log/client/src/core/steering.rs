@@ -118,6 +118,8 @@ pub struct Steering {
     silences: u32,
     /// Slowness is put up with until then, because other nodes were no better.
     resigned_until: Time,
+    /// Until then a slow answer is put down to the session's own link, since it has left other nodes for one.
+    own_link_until: Time,
     /// How many candidates in a row have been no nearer to the cluster, and when to try the next.
     no_nearer: (u32, Time),
     next_homing: Time,
@@ -145,6 +147,7 @@ impl Steering {
             starvations: 0,
             silences: 0,
             resigned_until: Time(0),
+            own_link_until: Time(0),
             no_nearer: (0, Time(0)),
             next_homing: Time::NEVER,
         }
@@ -292,7 +295,7 @@ impl Steering {
 
     fn motive(&self, demand: Demand, alarm: &mut Alarm) -> Option<Motive> {
         let Some(pair) = &self.active else { return Some(Motive::Lost) };
-        if !pair.is_unwilling() && !alarm.due(demand.held_up_until) {
+        if !pair.is_unwilling() && !alarm.due(demand.held_up_until.min(self.own_link_until)) {
             return None;
         }
         if pair.any(|link| self.is_silent(link, alarm)) {
@@ -476,6 +479,9 @@ impl Steering {
             return None;
         }
         if self.is_improvement(&pair, motive) {
+            if matches!(motive, Motive::Silent | Motive::Starved) && now < demand.held_up_until {
+                self.own_link_until = now + self.patience * CALM_STAY;
+            }
             self.adopt(pair, motive, now);
             return Some(motive);
         }

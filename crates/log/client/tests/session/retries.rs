@@ -182,6 +182,9 @@ fn a_bulk_write_is_given_time_in_proportion_to_its_width() {
 fn requests_are_not_sent_again_while_their_answers_wait_for_a_thin_link() {
     let mut world = World::new();
     world.bytes_per_ms = Some(100);
+    // The first slow answer makes it try other nodes.
+    assert!(world.call(LARGE_READ).0.is_ok());
+    assert_eq!(world.attempts.drain(..).count(), 2);
     let tokens = [LARGE_READ, LARGE_READ, LARGE_READ, READ].map(|call| world.submit(call));
     world.run_for(6100);
     assert!(tokens.iter().all(|it| world.outcomes.get(it).is_some_and(Result::is_ok)));
@@ -199,4 +202,12 @@ fn a_lost_request_is_sent_again_though_later_answers_keep_a_thin_link_full() {
         world.run_for(450);
     }
     assert!(world.outcomes.get(&lost).is_some_and(Result::is_ok));
+}
+
+#[test]
+fn a_session_leaves_a_node_whose_own_link_is_thin() {
+    let mut world = World::new();
+    (world.bytes_per_ms, world.thin_node) = (Some(10), Some(world.unbatcher()));
+    let (outcome, ms) = world.call(LARGE_READ);
+    assert!(outcome.is_ok() && ms < 850, "{ms} ms");
 }

@@ -88,9 +88,11 @@ pub struct World {
     pub crowd_ms: u64,
     /// What the batchers say that a write takes to be logged.
     pub log_delay_ms: u64,
-    /// What the link to the session carries, if that is limited, and when it will have carried all.
+    /// What each connection to the session carries, if that is limited, and when it will have carried all.
     pub bytes_per_ms: Option<usize>,
-    link_free_at_ms: u64,
+    links_free_at_ms: BTreeMap<LinkId, u64>,
+    /// That limit is only on the link from this node.
+    pub thin_node: Option<NodeId>,
     pub now_ms: u64,
     pub attempts: Vec<Attempt>,
     pub outcomes: BTreeMap<Token, Result<Vec<u8>, Failure>>,
@@ -153,7 +155,8 @@ impl World {
             crowd_ms: 0,
             log_delay_ms: 0,
             bytes_per_ms: None,
-            link_free_at_ms: 0,
+            links_free_at_ms: BTreeMap::new(),
+            thin_node: None,
             now_ms: 0,
             attempts: Vec::new(),
             outcomes: BTreeMap::new(),
@@ -472,9 +475,15 @@ impl World {
             Health::Slow(delay) => delay,
             _ => 0,
         };
-        for piece in bytes.chunks(self.bytes_per_ms.unwrap_or(usize::MAX)) {
-            let at_ms = self.link_free_at_ms.max(self.now_ms + ms + delay);
-            self.link_free_at_ms = self.bytes_per_ms.map_or(0, |_| at_ms + 1);
+        let is_thin = self.thin_node.is_none_or(|it| it == self.conns[&link].node);
+        let rate = self.bytes_per_ms.filter(|_| is_thin);
+        for piece in bytes.chunks(rate.unwrap_or(usize::MAX)) {
+            let mut at_ms = self.now_ms + ms + delay;
+            if rate.is_some() {
+                let free_at_ms = self.links_free_at_ms.entry(link).or_default();
+                at_ms = at_ms.max(*free_at_ms);
+                *free_at_ms = at_ms + 1;
+            }
             self.sent += 1;
             self.deliveries.insert((at_ms, self.sent), (link, piece.to_vec()));
         }
