@@ -38,7 +38,7 @@ ssize_t recv(int fd, void *b, size_t n, int flags) { return pay(syscall(SYS_recv
 ssize_t sendmsg(int fd, const struct msghdr *m, int flags) { return pay(syscall(SYS_sendmsg, fd, m, flags)); }
 """.replace("COST", os.environ.get("COST", "100"))
 WORKLOAD = "[clients]\nconnections = 192\n[mix]\nset_attr = 50\nstat = 50\n"
-SIDECARS, SHARDS, RATE, SECONDS = 48, int(os.environ.get("SHARDS", 4)), int(os.environ.get("RATE", 20_000)), 15
+SIDECARS, SHARDS, RATE, SECONDS = 48, int(os.environ.get("SHARDS", "4")), int(os.environ.get("RATE", "20000")), 15
 
 
 def scenario():

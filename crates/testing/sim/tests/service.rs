@@ -4,7 +4,7 @@ use std::thread;
 
 use gridlog_sim::{
     Failed, Promise, run_seeds, simulate_absent_replica, simulate_catching_up, simulate_collapse,
-    simulate_drill, simulate_service,
+    simulate_drill, simulate_service, simulate_starvation,
 };
 
 /// The oracles and the triggers that the seeds must reach between them.
@@ -105,4 +105,16 @@ fn a_replica_catches_up_under_renames_beside_peers_that_are_nearly_full() {
             panic!("seed {seed}: {violation}");
         }
     }
+}
+
+/// Where the log is narrowest, it may have too little capacity left.
+#[test]
+fn in_nearly_every_cluster_a_few_starved_hosts_do_not_harm_the_clients_on_the_others() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_starvation, 0..12, threads, |_| {});
+    assert!(campaign.failed.len() <= 1, "{campaign}");
+    assert!(
+        campaign.failed.iter().all(|it| it.violation.promise == Promise::Liveness),
+        "{campaign}"
+    );
 }
