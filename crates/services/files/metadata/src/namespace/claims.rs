@@ -13,13 +13,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlog_machine::{Actions, PartitionId, codec};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Namespace;
+use super::uneven::new_id;
 use crate::api::{DEFAULT_DIRECTORY_MODE, ROOT_PARTITION, partition_of, volume_of};
 use crate::hidden::{family_of, is_hidden};
-use crate::layout::Ranges;
+use crate::layout::{Ranges, Row};
 use crate::path::Path;
-use crate::store::{EntryId, Record};
+use crate::store::{EntryId, Record, Usage};
 
 #[derive(Serialize, Deserialize)]
 struct Claims {
@@ -39,6 +41,8 @@ struct Volume {
 
 /// What each partition that knows a directory to be split has for its ranges.
 type Views = BTreeMap<PartitionId, Ranges>;
+/// The settled ranges of each directory that any partition knows to be split, by its path.
+type Table = BTreeMap<String, Ranges>;
 
 fn decode(claims: &[u8]) -> Claims {
     codec::decode(claims).expect("it was just encoded")
@@ -106,7 +110,12 @@ impl Namespace {
         if rows.is_empty() {
             return;
         }
-        let table = settled_table(claims, &self.disputed);
+        let (table, routed) = settled_table(claims, &self.disputed);
+        for path in routed {
+            if owner_in(&table, &path) == self.partition {
+                rows.extend(self.adopt(Path::of_stored(&path), &table).map(|id| (id, path)));
+            }
+        }
         for (id, path) in rows {
             let ranges = match partition_of(&path) == self.partition {
                 true => table[&path].clone(),
@@ -129,9 +138,38 @@ impl Namespace {
             self.drop_part(&name);
         }
     }
+
+    /// Makes a directory that clients take to be split known to the owner of its entry, unless it is. That
+    /// partition would otherwise list another directory in its place, or leave it out of its parent.
+    fn adopt(&mut self, path: Path<'_>, table: &Table) -> Option<EntryId> {
+        let parent =
+            self.layout.find(path.parent()).filter(|_| self.layout.find(path).is_none())?;
+        let (parent, ranges) = (parent.row.id, Ranges::whole(None));
+        let id = match self.known_place(path).record().cloned() {
+            Some(other) if other.is_directory() => EntryId(other.id),
+            file => {
+                file.map_or(Some(()), |file| self.move_aside(path, file.id, table))?;
+                let id = new_id(xxh3_64(path.as_str().as_bytes()));
+                self.store_placeholder(self.known_directory(path.parent()), path.name(), id);
+                id
+            }
+        };
+        self.store.set_limits(self.known_directory(path), Usage::ZERO);
+        self.layout.insert(Row { id, parent, name: path.name().into(), ranges, ledger: None });
+        Some(id)
+    }
+
+    /// Adds a file's ID to its name, if that gives a free name of this partition.
+    fn move_aside(&mut self, path: Path<'_>, id: u64, table: &Table) -> Option<()> {
+        let text = format!("{}.{id}", path.as_str());
+        let aside = Path::parse(&text).ok().filter(|_| owner_in(table, &text) == self.partition)?;
+        let is_free = self.known_place(aside).occupant.is_none() && !table.contains_key(&text);
+        is_free.then(|| self.rename_in_place(path, aside.name()))
+    }
 }
 
-fn settled_table(claims: &[Vec<u8>], disputed: &BTreeSet<String>) -> BTreeMap<String, Ranges> {
+/// Also gives the paths that their home partitions know to be split, each before those below it.
+fn settled_table(claims: &[Vec<u8>], disputed: &BTreeSet<String>) -> (Table, Vec<String>) {
     let mut directories = BTreeMap::<String, Views>::new();
     let families = BTreeSet::from_iter(disputed.iter().map(|name| family_of(name)));
     for Claims { partition, mut rows, .. } in claims.iter().map(|it| decode(it)) {
@@ -141,16 +179,17 @@ fn settled_table(claims: &[Vec<u8>], disputed: &BTreeSet<String>) -> BTreeMap<St
         }
     }
     // A directory's path sorts before those below it.
-    let mut table = BTreeMap::new();
+    let (mut table, mut routed) = (Table::new(), Vec::new());
     for (path, views) in directories {
+        routed.extend(views.contains_key(&partition_of(&path)).then(|| path.clone()));
         let ranges = settle(&views, partition_of(&path), owner_in(&table, &path));
         table.insert(path, ranges);
     }
-    table
+    (table, routed)
 }
 
 /// The owner of the entry at `path`, whose parent is in `table` unless it is the root.
-fn owner_in(table: &BTreeMap<String, Ranges>, path: &str) -> PartitionId {
+fn owner_in(table: &Table, path: &str) -> PartitionId {
     match path.rsplit_once('/').expect("it is a path") {
         ("", _) => partition_of(path),
         (parent, name) => table[parent].containing(name).owner.expect("every name has an owner"),

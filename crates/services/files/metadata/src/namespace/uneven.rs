@@ -106,8 +106,7 @@ impl Namespace {
             let old = self.store.directory(directory).id();
             if ambiguous.contains(&old.0) {
                 let path = self.store.hash_of_path(directory);
-                let hash = xxh3_64_with_seed(&old.0.to_le_bytes(), path);
-                let new = EntryId(LEAST_NEW_ID + hash % (MAX_NUMBER - LEAST_NEW_ID));
+                let new = new_id(xxh3_64_with_seed(&old.0.to_le_bytes(), path));
                 self.store.renumber(directory, new);
                 new_ids.insert(old, new);
             }
@@ -140,6 +139,10 @@ impl Namespace {
         names.extend(self.volumes_and_trashes().into_iter().filter(is_own));
         names.retain(|name| !is_hidden(name.as_bytes()));
     }
+}
+
+pub(super) fn new_id(hash: u64) -> EntryId {
+    EntryId(LEAST_NEW_ID + hash % (MAX_NUMBER - LEAST_NEW_ID))
 }
 
 fn hash_as_known_to(partition: PartitionId, row: &Row) -> u64 {

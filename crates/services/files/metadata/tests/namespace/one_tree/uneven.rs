@@ -98,6 +98,8 @@ fn a_range_that_has_moved_without_the_home_partitions_knowledge_is_found() {
     service.stat("/v/g").unwrap();
 }
 
+const NAMES: [&str; 4] = ["b", "h", "p", "w"];
+
 /// Pages through every directory that can be reached, as a client does: it asks the owner of the
 /// next name, and then all holders. Their ranges must join exactly, unless one has the whole answer.
 fn list_all_below(service: &mut Service, path: &str) {
@@ -128,6 +130,15 @@ fn list_all_below(service: &mut Service, path: &str) {
         assert!(starts.eq(ends), "{path} has the ranges {ranges:?}");
         ranges.into_iter().flat_map(|range| range.entries).collect()
     });
+    for name in NAMES {
+        let listed = entries.iter().find(|it| it.name == name).map(|it| it.attributes.id);
+        let found = service.stat(&format!("{path}/{name}")).ok().map(|it| it.id);
+        assert_eq!(listed, found, "a list and a stat differ on {path}/{name}");
+        if found.is_none() {
+            let is_absent = |below| service.stat(&format!("{path}/{name}/{below}")).is_err();
+            assert!(NAMES.into_iter().all(is_absent), "{path}/{name} is not listed, but has names");
+        }
+    }
     for Entry { name, attributes } in entries {
         assert_ne!(attributes.version, 0, "{path}/{name} is a placeholder");
         if attributes.kind == Kind::Directory {
@@ -136,10 +147,10 @@ fn list_all_below(service: &mut Service, path: &str) {
     }
 }
 
-/// Each partition is as of a random point in a history of splits, transfers and new directories.
+/// Each partition is as of a random point in a history of splits, transfers and new directories. Half of
+/// the histories end with files, renames and exchanges.
 #[test]
 fn every_directory_of_an_uneven_backup_can_be_listed() {
-    const NAMES: [&str; 4] = ["b", "h", "p", "w"];
     for seed in 0..seeds(300) {
         let (mut rng, mut service) = (StdRng::seed_from_u64(seed), Service::with(&["/v/"]));
         let (mut directories, mut past) = (vec!["/v".to_owned()], Vec::new());
@@ -155,6 +166,20 @@ fn every_directory_of_an_uneven_backup_can_be_listed() {
             } else if service.run(mkdir(&child)).is_ok() {
                 directories.push(child);
             }
+            past.push(service.clone());
+        }
+        for _ in 0..seed % 2 * 12 {
+            let [from, to] = [(); 2].map(|()| {
+                format!(
+                    "{}/{}",
+                    directories.choose(&mut rng).unwrap(),
+                    NAMES.choose(&mut rng).unwrap()
+                )
+            });
+            _ = service.run(
+                [create(&from, 0), rename(&from, &to), exchange(&from, &to)]
+                    [rng.random_range(0..3)],
+            );
             past.push(service.clone());
         }
         for id in owners {

@@ -1,0 +1,32 @@
+"""A volume without a trash is split over two shards under 0.2.0, and the cluster is upgraded. The home's shard dies.
+
+A running client deletes a file on the other shard, which needs only that file's owner. With CONTROL=1 the nodes get the
+new program, but `upgrade finish` is left out.
+"""
+
+from harness.case import CONTROL, main, need
+from harness.releases import NEW, Releases
+
+
+def scenario():
+    with Releases() as cluster:
+        cluster.start_all()
+        cluster.run("mkdir", "/v")
+        home = cluster.shard_of("/v")
+        for name in "ayz":
+            cluster.run("create", f"/v/{name}")
+        cluster.run("split", "/v", "--at", "m")
+        cluster.roll(NEW)
+        need(CONTROL or cluster.give(NEW, "upgrade", "finish")[0], "the upgrade was not finished")
+        ask = cluster.client(timeout=5, program=NEW)
+        ask.must("set_attr", path="/v/z", mode=1)
+        cluster.kill(*cluster.named(f"replica-{home}-"))
+        ask.must("set_attr", path="/v/z", mode=2)
+        answers = [ask("delete", path=f"/v/{name}").get("error", "ok") for name in "yz"]
+        return answers != [
+            "ok",
+            "ok",
+        ], f"with the home's shard down, `set_attr` succeeded, and two deletes gave {answers}"
+
+
+main(scenario)
