@@ -91,7 +91,7 @@ func (l *Lease) Release(ctx context.Context) error {
 		_, err := write(ctx, l.client, pb.NamespaceClient.LeaseRelease, q, &q.Identity)
 		return err
 	})
-	if file, _ := l.state(); file.isInDoubt() && isNotThere(err) {
+	if file, _ := l.state(); file.mayHaveBeenDeleted() && isNotThere(err) {
 		return nil
 	}
 	return err
@@ -181,7 +181,7 @@ func (l *Lease) renewOrLose() {
 	// The write that removed the file may have the lease's context, and must get its answer.
 	for file, _ := l.state(); file.removals > 0 && sleep(l.held, shortestPause); file, _ = l.state() {
 	}
-	l.locked(func() { l.file.isRemoved = l.file.isRemoved || l.file.isInDoubt() && isNotThere(err) })
+	l.locked(func() { l.file.isRemoved = l.file.isRemoved || l.file.mayHaveBeenDeleted() && isNotThere(err) })
 	l.lose(err)
 }
 
@@ -199,6 +199,7 @@ func (l *Lease) renew() error {
 		return err
 	}
 	l.locked(func() {
+		l.file.isUnconfirmed = false
 		l.file.clearedDoubts = max(l.file.clearedDoubts, file.doubts)
 		if until.After(l.until) && l.expiry.Stop() {
 			l.until = until

@@ -40,11 +40,16 @@ type leasedFile struct {
 	// These count the recursive deletes that may have removed it, and those that a renewal has ruled out.
 	doubts, clearedDoubts int
 	isRemoved             bool
+	// isUnconfirmed is set if it got no answer before such a delete, and so may have ended earlier.
+	isUnconfirmed bool
 	// mayLinger is set if a removal is in doubt. The lease is lost, but another attempt may need its token.
 	mayLinger bool
 }
 
 func (f leasedFile) isInDoubt() bool { return f.clearedDoubts < f.doubts }
+
+// mayHaveBeenDeleted reports whether its own client's recursive delete is what ended it, if it has ended.
+func (f leasedFile) mayHaveBeenDeleted() bool { return f.isInDoubt() && !f.isUnconfirmed }
 
 func (f leasedFile) mayBeBelow(tree *pb.DeleteRequest) bool {
 	return f.hasStrayed || f.moves > 0 || strings.HasPrefix(f.path, tree.Path+"/")
@@ -129,7 +134,7 @@ func (c *Client) locate(ctx context.Context, isWanted func(leasedFile) bool) {
 	c.leased.mu.Lock()
 	defer c.leased.mu.Unlock()
 	for l := range unanswered {
-		l.file.hasStrayed = true
+		l.file.hasStrayed, l.file.isUnconfirmed = true, true
 	}
 }
 

@@ -65,6 +65,8 @@ class LeasedFile:
     # How many recursive deletes may have removed it, and how many of those a renewal has ruled out.
     doubts: int = 0
     cleared_doubts: int = 0
+    # It got no answer before such a delete, and so may have ended earlier.
+    is_unconfirmed: bool = False
     is_removed: bool = False
     lost: Deadline = field(default_factory=Deadline)
     released: threading.Event = field(default_factory=threading.Event)
@@ -72,12 +74,17 @@ class LeasedFile:
     def is_in_doubt(self) -> bool:
         return self.cleared_doubts < self.doubts
 
+    def may_have_been_deleted(self) -> bool:
+        """Whether its own client's recursive delete is what ended it, if it has ended."""
+        return self.is_in_doubt() and not self.is_unconfirmed
+
     async def renew(self, write: Send) -> None:
         # Any attempt may be the one that ran, so the term is counted from before the first.
         doubts, until = self.doubts, time.monotonic() + self.ttl
         await self.reach(write, "LeaseRenew", pb.LeaseRenewRequest)
         with self.lock:
             self.lost.postpone(until)
+            self.is_unconfirmed = False
             self.cleared_doubts = max(self.cleared_doubts, doubts)
 
     async def clear_doubt(self, write: Send) -> None:
@@ -92,7 +99,7 @@ class LeasedFile:
                 await self.renew(write)
         except NOT_THERE:
             if not self.released.is_set():
-                self.is_removed |= self.is_in_doubt()
+                self.is_removed |= self.may_have_been_deleted()
                 self.lost.set()
             return False
         return True
@@ -246,7 +253,7 @@ class LeasedFiles:
         with self._lock:
             files = [it for it in self._files if it.token and is_wanted(it)]
         for file in await self._renew_all(files, write):
-            file.has_strayed = True
+            file.has_strayed = file.is_unconfirmed = True
 
     async def _renew_all(self, files: Iterable[LeasedFile], write: Send) -> list[LeasedFile]:
         """Returns those that got no answer. It waits only once for a volume that is down."""
@@ -281,7 +288,7 @@ class LeasedFiles:
                 change.end(failure)
         # Those that get no answer are not held until their next renewals.
         await self._renew_all(
-            [it for it in change.removing if it.token and it.is_in_doubt()], write
+            [it for it in change.removing if it.token and it.may_have_been_deleted()], write
         )
 
     def _candidates(self, change: Change) -> Iterable[LeasedFile]:

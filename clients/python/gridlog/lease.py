@@ -98,7 +98,7 @@ class Lease:
             if not file.is_removed:
                 finish(file.reach(write, "LeaseRelease", pb.LeaseReleaseRequest))
         except NOT_THERE:
-            if not file.is_in_doubt():
+            if not file.may_have_been_deleted():
                 self._has_ended = True
                 raise
         self._has_ended = True

@@ -15,9 +15,12 @@ from . import errors
 from ._failover import Gateways
 from ._gateways import LONGEST_PAUSE, PASSING, SHORTEST_PAUSE, Gateway
 from ._process import this_process
-from ._readers import READERS, Forked
+from ._readers import LONGEST_SILENCE, READERS, Forked
 from ._requests import build
 from .v1 import namespace_pb2 as pb
+
+# A thread passes over only this many in a row, since the interpreter waits for it before it exits.
+MOST_HEARTBEATS = 3
 
 
 class Watch:
@@ -38,11 +41,14 @@ class Watch:
         """Those of one stream after another, each of which begins after `position`."""
         # When a stream first failed, since the cluster last answered one.
         failing_since, pause = None, SHORTEST_PAUSE
+        heard_at = time.monotonic()
         while True:
             request = build(pb.WatchRequest, path=self._path, after=self.position)
             # This finds a gateway that works. It asks only a part of the cluster, so a stream can
             # fail where this succeeds.
-            if failing_since or not self._gateways.current().checked_link():
+            # Forks may end each stream before its gateway has been silent for long.
+            is_silent = time.monotonic() - heard_at > LONGEST_SILENCE
+            if failing_since or is_silent or not self._gateways.current().checked_link():
                 self._open(request)
             gateway = self._gateways.current()
             try:
@@ -50,6 +56,7 @@ class Watch:
                     for index, response in enumerate(responses):
                         if index > 0 and not response.waiting:
                             failing_since, pause = None, SHORTEST_PAUSE
+                        heard_at = time.monotonic()
                         yield response
             except Forked:
                 continue
@@ -118,9 +125,8 @@ class Changes:
 
     def _receive_changes(self, unwanted: threading.Event) -> Iterator[pb.Change]:
         """Passes over the responses that only move the position, so that they need not wake a loop."""
-        while not (response := self._next_response()).changes and not unwanted.is_set():
-            # The interpreter waits for this thread before it exits.
-            if not threading.main_thread().is_alive():
+        for _ in range(MOST_HEARTBEATS):
+            if (response := self._next_response()).changes or unwanted.is_set():
                 break
             self._watch.position = max(self._watch.position, response.position)
         return self._watch._take(response)

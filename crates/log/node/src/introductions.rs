@@ -15,9 +15,9 @@ use gridlog_transport::tls::{Introduction, Peer, RulesVersion, Tls, VERIFICATION
 /// A sidecar's side.
 #[derive(Default)]
 pub struct OwnClients {
-    /// One for each certificate, in the order in which they came.
+    /// One for each chain of certificates, in the order in which they came.
     by_number: BTreeMap<u64, OwnClient>,
-    by_certificate: HashMap<Vec<u8>, u64>,
+    by_chain: HashMap<Vec<u8>, u64>,
     by_conn: HashMap<ConnId, u64>,
     next_number: u64,
     /// For each server, the first number that it has not been sent.
@@ -41,7 +41,7 @@ impl OwnClients {
         introduced: &mut Introduced,
         me: NodeId,
     ) {
-        let entry = self.by_certificate.entry(introduction.certificate().into());
+        let entry = self.by_chain.entry(introduction.chain());
         let number = *entry.or_insert(self.next_number);
         let client = self.by_number.entry(number).or_insert_with(|| {
             self.next_number += 1;
@@ -99,14 +99,14 @@ impl OwnClients {
             }
             !has_left
         });
-        self.by_certificate.retain(|_, number| self.by_number.contains_key(number));
+        self.by_chain.retain(|_, number| self.by_number.contains_key(number));
     }
 }
 
 /// A server's side. Invariant: a client counts only while a handshake would accept its certificate.
 #[derive(Default)]
 pub struct SidecarsClients {
-    by_certificate: HashMap<Vec<u8>, (Peer, BTreeSet<NodeId>)>,
+    by_chain: HashMap<Vec<u8>, (Peer, BTreeSet<NodeId>)>,
     /// The rules under which all of them have passed since the last tick.
     checked: Option<RulesVersion>,
     /// The sidecars that have been asked for their clients since the last tick.
@@ -124,7 +124,7 @@ impl SidecarsClients {
     ) -> Option<()> {
         [Role::Proxy, Role::Replica].iter().find(|&&it| cx.membership.has_role(cx.me, it))?;
         let introduction = Introduction::decode(bytes)?;
-        let known = self.by_certificate.get(introduction.certificate());
+        let known = self.by_chain.get(&introduction.chain());
         if known.is_some_and(|(_, sidecars)| sidecars.contains(&sidecar)) {
             return Some(());
         }
@@ -133,7 +133,7 @@ impl SidecarsClients {
             client.check(tls, SystemTime::now()).ok()?;
         }
         cx.introduced.as_mut()?.add(sidecar, client.holder().clone().into_credentials());
-        let entry = self.by_certificate.entry(introduction.certificate().into());
+        let entry = self.by_chain.entry(introduction.chain());
         entry.or_insert((client, BTreeSet::new())).1.insert(sidecar);
         Some(())
     }
@@ -160,7 +160,7 @@ impl SidecarsClients {
     fn check_again(&mut self, rules: RulesVersion, tls: &Tls, cx: &mut Context) {
         let Some(introduced) = &mut cx.introduced else { return };
         let (now, mut verifications) = (SystemTime::now(), 0);
-        self.by_certificate.retain(|_, (client, sidecars)| {
+        self.by_chain.retain(|_, (client, sidecars)| {
             verifications += usize::from(client.needs_verifying(rules, now));
             let outcome = match verifications <= VERIFICATIONS_PER_ROUND {
                 true => client.check(tls, now),

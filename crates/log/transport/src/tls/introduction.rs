@@ -82,9 +82,9 @@ impl Introduction {
         (bytes.len() <= MOST_BYTES).then(|| codec::decode(bytes).ok())?
     }
 
-    /// The client's own certificate, in DER. It has not been verified.
-    pub fn certificate(&self) -> &[u8] {
-        &self.certificate
+    /// All the client's certificates, encoded. They have not been verified.
+    pub fn chain(&self) -> Vec<u8> {
+        codec::encode(&(&self.certificate, &self.intermediates))
     }
 
     /// The client, if it has called this sidecar. Its certificate has yet to pass [`Peer::check`].
