@@ -1,0 +1,85 @@
+"""As small-messages-break-a-shared-stream, but with 128 streams of 1,500 calls on one connection.
+
+The gateway must answer every call. With CONTROL=1 a message has 20 calls.
+"""
+
+from harness.case import CONTROL, main, shell
+from harness.cluster import ONE_OF_EACH, Launched
+from harness.languages import go_program
+from harness.programs import site
+
+PROGRAM = """package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+
+	"gridlog/pb"
+)
+
+const streams, calls = 128, 1500
+
+func main() {
+	each, _ := strconv.Atoi(os.Args[2])
+	conn, _ := grpc.NewClient(os.Args[1], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	results := make(chan string)
+	for range streams {
+		go func() { results <- share(conn, each) }()
+	}
+	for range streams {
+		if result := <-results; result != "" {
+			fmt.Println(result)
+			return
+		}
+	}
+	fmt.Println("ok")
+}
+
+func share(conn *grpc.ClientConn, each int) string {
+	stream, err := pb.NewCallsClient(conn).Share(context.Background())
+	if err != nil {
+		return err.Error()
+	}
+	if _, err := stream.Recv(); err != nil {
+		return err.Error()
+	}
+	request, _ := proto.Marshal(&pb.StatRequest{Path: "/v"})
+	go func() {
+		for id := uint64(0); id < calls; {
+			message := &pb.Requests{}
+			for range each {
+				message.Calls, id = append(message.Calls, &pb.Call{Id: id, Method: "Stat", Request: request}), id+1
+			}
+			if stream.Send(message) != nil {
+				return
+			}
+		}
+	}()
+	for answered := 0; answered < calls; {
+		message, err := stream.Recv()
+		if err != nil {
+			return err.Error()
+		}
+		answered += len(message.Outcomes)
+	}
+	return ""
+}
+"""
+
+
+def scenario():
+    program = go_program(site.root, PROGRAM)
+    with Launched(*ONE_OF_EACH) as cluster:
+        cluster.run("mkdir", "/v")
+        gateway = cluster.gateway()[0]
+        broken = [it for _ in range(3) if (it := shell(program, gateway, "20" if CONTROL else "1").strip()) != "ok"]
+        return bool(broken), f"{len(broken)} of 3 connections broke {''.join(broken[-1:])}"
+
+
+main(scenario)
