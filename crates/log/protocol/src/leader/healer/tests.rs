@@ -254,6 +254,7 @@ fn a_shard_of_which_only_a_replica_and_its_successor_are_left_gets_another() {
     rig.start("yr0 yb0");
     rig.stop("x zr0");
     rig.call(ABSENCE);
+    assert_eq!(rig.heal(1), "shrinking the grid by unseating xa0, xa1");
     assert_eq!(rig.heal(1), "rebuilding zr0 on zb0");
 }
 
