@@ -35,6 +35,7 @@ def test_an_iterator_goes_on_after_an_error(files, monkeypatch):
     files.create(FILE)
     with monkeypatch.context() as patch:
         patch.setattr(Gateway, "attempt", deny)
+        patch.setattr(Gateway, "send", deny)
         for iterator in [changes, entries, files.trash("/acme")] * 2:
             pytest.raises(errors.Denied, next, iterator)
     assert next(changes).path == FILE and [it.name for it in entries] == ["file"]
