@@ -2,7 +2,8 @@
 
 The files have short names, as numbered chunks do. The shard's state must stay within its limit and the
 grace of 32 MiB, and a tiny volume of another tenant must still be able to create a file.
-CONTROL=1 leaves collection off. LATE=1 turns it on only when the volume has most of its files. LIMIT_MIB sets the limit.
+CONTROL=1 leaves collection off. LATE=1 turns it on only when the volume has most of its files.
+LIMIT_MIB sets the limit.
 """
 
 import os

@@ -12,7 +12,6 @@ import contextlib
 import itertools
 import os
 import random
-import subprocess
 import threading
 import time
 
@@ -174,7 +173,8 @@ def scenario():
             for step in [restart] if CONTROL else [make_volumes, service.fill, *mix, service.delete_most]:
                 with contextlib.nullcontext() if step is restart else writing_quietly(service, answers):
                     outcome = step()
-                say(step.__name__, outcome, "state", state_bytes() >> 20, "peak", peak_mib(cluster.running[replica].pid))
+                peak = peak_mib(cluster.running[replica].pid)
+                say(step.__name__, outcome, "state", state_bytes() >> 20, "peak", peak)
         restart()
         answers.append(service.write_quietly())
         peak, refusals = max(*peaks, peak_mib(cluster.running[replica].pid)), list(filter(None, answers))
