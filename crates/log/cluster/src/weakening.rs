@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridlog_protocol::membership::{Domain, Repair};
-use gridlog_protocol::{Membership, NodeId, ShardId};
+use gridlog_protocol::{Membership, NodeId, Role, ShardId};
 
 use crate::tolerance::{Concentration, Copies, Harm, Loss, Risks};
 
@@ -29,8 +29,15 @@ pub enum Weakening {
 }
 
 impl Weakening {
-    /// The worst that `after` gives up of what `before` had.
+    /// The worst that `after` gives up of what `before` had, now or once its rebuilds have ended.
     pub fn between(before: &Membership, after: &Membership) -> Option<Weakening> {
+        Weakening::at_once(before, after).or_else(|| {
+            after.replacements().next()?;
+            Weakening::at_once(&rebuilt(before), &rebuilt(after))
+        })
+    }
+
+    fn at_once(before: &Membership, after: &Membership) -> Option<Weakening> {
         let (was, is) = (Risks::of(before), Risks::of(after));
         if let Some(shard) = left_with_one_copy(&was, &is) {
             return Some(Weakening::OneCopy(shard));
@@ -62,6 +69,19 @@ impl Weakening {
             .or_else(|| fewer_copies(&was, &is))
             .or_else(|| new_outage_of_a_place(&was, &is).filter(|_| !spreads_copies(&was, &is)))
     }
+}
+
+/// The membership without the replicas that have a successor, which the healer will remove.
+fn rebuilt(membership: &Membership) -> Membership {
+    let mut later = membership.clone();
+    later.healing.successors.clear();
+    for (old, _) in membership.replacements() {
+        later.nodes.entry(old).and_modify(|it| {
+            it.shard = None;
+            it.roles.remove(&Role::Replica);
+        });
+    }
+    later
 }
 
 /// A shrunk grid as the healer may make it again, with each unseated acceptor back in its column.

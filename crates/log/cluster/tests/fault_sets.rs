@@ -315,3 +315,15 @@ fn no_host_or_zone_gets_every_node_of_a_role_or_most_of_a_shard_without_force() 
         }
     }
 }
+
+#[test]
+fn a_replica_and_its_successor_count_as_one_when_another_is_removed() {
+    let first = init(&Layout { spares: Some(1), ..Layout::default() }, &[4], false).unwrap();
+    let [old, other, spare] =
+        ["replica-0-0", "replica-0-1", "spare-0"].map(|it| first.id_of(it).unwrap());
+    let now = Repair::Rebuild { old, spare }.after(&first);
+    for (node, is_refused) in [(other, true), (old, false), (spare, false)] {
+        let next = Repair::Remove(node).after(&now);
+        assert_eq!(Weakening::between(&now, &next).is_some(), is_refused, "{}", now.name_of(node));
+    }
+}

@@ -2,9 +2,11 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use futures_util::future::join_all;
 use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::{hosts, zone_of_host};
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
+use gridlog_transport::names::Names;
 
 use super::machine;
 use crate::common::{ConfigPath, block_on, eprintln, say};
@@ -271,13 +273,23 @@ async fn hand_over(operator: &Operator, old: NodeId, heir: NodeId) -> anyhow::Re
 
 async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Result<()> {
     ensure!(place.address.is_some() || place.zone.is_some(), "give a new --address or --zone");
-    let node = id_of(&*operator.membership().await?, name)?;
+    let present = operator.membership().await?;
+    let node = id_of(&present, name)?;
     let relocate = |next: &mut Membership| {
         let mut member = next.nodes.get(&node).context(Stale::NodeRemoved)?.clone();
         place.apply(&mut member, next)?;
         next.nodes.insert(node, member);
         Ok(())
     };
+    let mut outcome = Membership::clone(&present);
+    relocate(&mut outcome)?;
+    // The leader learns of a machine's second name only once the node runs there, after the change.
+    if let Some(known) = first_name_of(&outcome.nodes[&node], &present).await {
+        let new = outcome.nodes[&node].host().to_owned();
+        outcome.aliases.insert(present.machine_key(&new), present.machine_key(known));
+        let checked = operator.check_redundancy(&present, &outcome);
+        checked.with_context(|| format!("{new} has the address of {known}"))?;
+    }
     let membership = operator.change(relocate).await?;
     let member = membership.nodes.get(&node).context(Stale::NodeRemoved)?;
     eprintln!("{name} is now at {}", member.address);
@@ -288,6 +300,21 @@ async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Resu
         operator.wait_for(node).await?;
     }
     Ok(())
+}
+
+/// If the host of `moved` is new to the cluster, a server's host that resolves to one of its addresses.
+async fn first_name_of<'a>(moved: &Member, present: &'a Membership) -> Option<&'a str> {
+    let servers = present.nodes.values().filter(|it| it.is_trusted());
+    let hosts = BTreeSet::from_iter(servers.map(Member::host));
+    if hosts.iter().any(|it| present.machine_key(it) == present.machine_key(moved.host())) {
+        return None;
+    }
+    let resolve =
+        async |host: &str| Names::system().resolve(&format!("{host}:0")).await.unwrap_or_default();
+    let (own, theirs) =
+        (resolve(moved.host()).await, join_all(hosts.iter().map(|it| resolve(it))).await);
+    let mut known = hosts.into_iter().zip(theirs);
+    known.find(|(_, found)| found.iter().any(|it| own.contains(it))).map(|(host, _)| host)
 }
 
 impl Newcomer {

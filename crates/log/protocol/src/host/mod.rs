@@ -52,6 +52,8 @@ pub struct Host<R: ReplicaRole> {
     pub unserved_format: Option<LogFormat>,
     /// The machine that the node runs on, if the driver can tell.
     pub host_id: Option<HostId>,
+    /// The host that the membership gave this node at its start, for which alone that ID speaks.
+    started_on: Option<String>,
     next_host_report: (Epoch, Time),
     batcher: Option<Batcher>,
     leader: Option<Leader>,
@@ -98,6 +100,7 @@ impl<R: ReplicaRole> Host<R> {
         let has_shard = cx.membership.has_role(cx.me, Role::Replica);
         Host {
             host_id: None,
+            started_on: cx.membership.nodes.get(&cx.me).map(|it| it.host().into()),
             next_host_report: Default::default(),
             batcher: roles.contains(&Role::Batcher).then(|| Batcher::new(&cx)),
             leader: roles.contains(&Role::Leader).then(|| Leader::new(&cx)),
@@ -290,6 +293,10 @@ impl<R: ReplicaRole> Host<R> {
         };
         let is_edge = self.batcher.is_some() || self.unbatcher.is_some();
         if is_edge && self.acceptor.is_none() && self.replica.is_none() || cx.log.is_none() {
+            return;
+        }
+        // A node that runs on after a move would make its old and its new host pass for one machine.
+        if cx.membership.nodes.get(&cx.me).map(|it| it.host()) != self.started_on.as_deref() {
             return;
         }
         if self.next_host_report.0 != cx.membership.epoch {

@@ -70,3 +70,13 @@ fn a_zone_that_was_edited_in_the_file_is_logged_once() {
     c.run_ms(1000);
     assert_eq!(c.host("r1").cx.membership.nodes[&id].zone, "");
 }
+
+#[test]
+fn a_node_that_runs_on_after_a_move_does_not_join_its_two_hosts() {
+    let mut c = Cluster::new(MAJORITY);
+    run_on(&mut c, &[("a1", "x"), ("p1", "x"), ("a3", "y")]);
+    let moved = c.id("p1");
+    c.reconfigure(|next| next.nodes.get_mut(&moved).unwrap().address = "a2:9".into()).unwrap();
+    c.run_ms(3000);
+    assert!(!are_one_machine(&mut c, ["a1", "a2"]));
+}
