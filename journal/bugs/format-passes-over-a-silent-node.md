@@ -11,3 +11,5 @@
 **Test.** The fault case of this name.
 
 **Cost.** A first `format` must be repeated if a peer has bound its port and then stays silent through three surveys.
+
+A frozen sidecar does not count, since it has no disk and its word is not believed. At first it did, and one hung frontend could then keep a cluster from being formatted.

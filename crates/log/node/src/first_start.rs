@@ -156,11 +156,12 @@ async fn survey_patiently(config: &Config, cluster: &Cluster) -> Result<Survey, 
     admin::status(cluster).await
 }
 
-/// A node that timed out though its process is there. A machine that is down times out too.
+/// A server that timed out though its process is there. A machine that is down times out too.
 async fn find_frozen_node(survey: &Survey) -> Option<String> {
     let mut calls = JoinSet::new();
     for NodeReport { member, status } in survey.nodes.values() {
-        if matches!(status, Err(admin::Error::TimedOut)) && !has_seen_an_election(survey) {
+        let is_silent = member.is_trusted() && matches!(status, Err(admin::Error::TimedOut));
+        if is_silent && !has_seen_an_election(survey) {
             let (name, address) = (member.name.clone(), member.address.clone());
             calls.spawn(async move {
                 let call = timeout(admin::PATIENCE, TcpStream::connect(address)).await;
