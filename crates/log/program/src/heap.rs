@@ -48,6 +48,8 @@ pub fn fit_node(replica: Option<Budget>) -> io::Result<()> {
         Some(_) => Ok(()),
         None => {
             avoid_huge_pages();
+            // An acceptor has just read whole segments, and catching up cannot reuse all of that memory.
+            give_back();
             Ok(())
         }
     }

@@ -12,7 +12,7 @@ use crate::{
     Ballot, Context, Effect, LogFormat, LogId, NodeId, Note, Slot, Ticket, Time, timeouts,
 };
 
-/// When a stalled disk resumes, the vote log copies all of these while they are still held.
+/// Bounds the memory that votes take while the disk is stalled.
 const MAX_UNSYNCED_BYTES: usize = 16 << 20;
 /// How far the committed slot on disk may trail. After a power cut, Phase 1 starts from there.
 const PROGRESS_STEP_SLOTS: u64 = 256;

@@ -313,6 +313,9 @@ impl<F: Fs> VoteLog<F> {
                 Ok(place) => {
                     self.ledger.enter(record, place);
                     self.stage_in_overlap(record)?;
+                    // A large commit would otherwise be in memory twice.
+                    let limit_bytes = self.small_commit_bytes() * 2;
+                    self.active().expect("it took the record").spill(limit_bytes)?;
                     self.written_since_tending = true;
                     // A quiet cluster is never idle, for its leader ticks.
                     if matches!(record, Record::Vote(vote) if vote.value.batches().is_empty()) {

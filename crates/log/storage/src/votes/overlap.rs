@@ -53,16 +53,18 @@ impl<F: Fs> VoteLog<F> {
     /// together with commits, which costs threads and a few more writes.
     pub fn observe_commit_time(&mut self, took: Duration) {
         self.spares.defers_syncs = took > SLOW_COMMIT;
-        let most_bytes = self.options.max_segment_bytes / COMMITS_PER_SEGMENT;
         let gathered_bytes = (took.as_secs_f64() * LIGHT_LOAD_BYTES_PER_SECOND) as u64;
-        self.commit_bytes = self.commit_bytes.max(gathered_bytes.min(most_bytes));
+        self.commit_bytes = self.commit_bytes.max(gathered_bytes.min(self.small_commit_bytes()));
+    }
+
+    pub(super) fn small_commit_bytes(&self) -> u64 {
+        self.options.max_segment_bytes / COMMITS_PER_SEGMENT
     }
 
     /// Whether to write the staged commit twice, to spare it a second sync. As with an overlap, that does
     /// not pay if it is the commit's size that makes the disk slow.
     pub(super) fn should_mirror(&self) -> bool {
-        let most_bytes = self.options.max_segment_bytes / COMMITS_PER_SEGMENT;
-        let is_small = |active: &Segment<_>| active.staged_bytes() <= most_bytes;
+        let is_small = |active: &Segment<_>| active.staged_bytes() <= self.small_commit_bytes();
         self.spares.defers_syncs
             && !self.reported_full
             && self.segments.get(&self.newest).is_some_and(is_small)

@@ -99,13 +99,15 @@ pub struct Manifest {
 pub struct Segment<F> {
     /// Only a segment that may take records holds its file open, so a log may have any number.
     file: Option<F>,
-    /// `staged` will go at its `end`.
+    /// The next commit will go at its `end`.
     pub manifest: Manifest,
     /// A page of it could not be read, so the file is not to be used again.
     pub has_bad_page: bool,
     size_bytes: u64,
     /// Where it ended when this process began to add records.
     start: u64,
+    /// How much of the next commit is already in the file. `staged` is the rest.
+    spilled_bytes: u64,
     staged: Vec<u8>,
     marks: Marks,
     mark_is_durable: bool,
@@ -221,9 +223,19 @@ impl<F: File> Segment<F> {
 
     /// A segment that takes no more records.
     pub fn closed(manifest: Manifest) -> Segment<F> {
-        let (file, size_bytes, start, staged, marks) = Default::default();
+        let (file, size_bytes, start, spilled_bytes, staged, marks) = Default::default();
         let (has_bad_page, mark_is_durable) = (false, true);
-        Segment { file, manifest, has_bad_page, size_bytes, start, staged, marks, mark_is_durable }
+        Segment {
+            file,
+            manifest,
+            has_bad_page,
+            size_bytes,
+            start,
+            spilled_bytes,
+            staged,
+            marks,
+            mark_is_durable,
+        }
     }
 
     /// Takes records again from its end, before which everything is durable. The newer of two marks
@@ -284,7 +296,7 @@ impl<F: File> Segment<F> {
         let end = place.offset + place.bytes + CLOSE_BYTES;
         let fits = |file: &F| end.next_multiple_of(file.page_bytes()) <= self.size_bytes;
         if !self.open_file().is_some_and(fits) {
-            self.staged.truncate((place.offset - self.manifest.end) as usize);
+            self.staged.truncate(self.staged.len() - place.bytes as usize);
             return Err(place.bytes);
         }
         self.manifest.include(record, place.offset);
@@ -292,17 +304,32 @@ impl<F: File> Segment<F> {
     }
 
     pub fn staged_bytes(&self) -> u64 {
-        self.staged.len() as u64
+        self.spilled_bytes + self.staged.len() as u64
+    }
+
+    /// Writes the whole pages of the next commit, with no sync, once `limit_bytes` are in memory.
+    /// Such a commit cannot be mirrored.
+    pub fn spill(&mut self, limit_bytes: u64) -> io::Result<()> {
+        let (held_bytes, page_bytes) = (self.staged.len() as u64, self.file().page_bytes());
+        if held_bytes > limit_bytes.max(page_bytes) {
+            let bytes = held_bytes / page_bytes * page_bytes;
+            let offset = self.manifest.end + self.spilled_bytes;
+            self.file().overwrite(offset, &self.staged[..bytes as usize])?;
+            self.staged.drain(..bytes as usize);
+            self.spilled_bytes += bytes;
+        }
+        Ok(())
     }
 
     /// Writes the staged records as one commit, and says whether there were any. The caller must
     /// sync the file, and then call [`on_synced`](Self::on_synced). The commit is added to any `copies`.
     pub fn write_commit(&mut self, copies: Option<&mut Vec<Commit>>) -> io::Result<bool> {
-        let has_records = !self.staged.is_empty();
+        let has_records = self.staged_bytes() > 0;
         if has_records {
             let Manifest { salt, end: offset, .. } = self.manifest;
             self.push_last(&Entry::Close(offset));
             if let Some(copies) = copies {
+                assert_eq!(self.spilled_bytes, 0, "only a small commit is mirrored");
                 copies.push(Commit { salt, offset, bytes: self.staged.clone() });
             }
             self.write_staged()?;
@@ -370,7 +397,7 @@ impl<F: File> Segment<F> {
 
     fn push(&mut self, entry: &Entry) -> Place {
         let start = self.staged.len();
-        let offset = self.manifest.end + start as u64;
+        let offset = self.manifest.end + self.staged_bytes();
         frame::append_value(self.manifest.salt.at(offset), &mut self.staged, entry);
         Place { segment: self.manifest.number, offset, bytes: (self.staged.len() - start) as u64 }
     }
@@ -384,6 +411,7 @@ impl<F: File> Segment<F> {
     }
 
     fn write_staged(&mut self) -> io::Result<()> {
+        self.manifest.end += std::mem::take(&mut self.spilled_bytes);
         self.file().overwrite(self.manifest.end, &self.staged)?;
         self.manifest.end += self.staged.len() as u64;
         self.staged.clear();
