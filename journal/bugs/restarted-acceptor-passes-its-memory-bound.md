@@ -11,3 +11,5 @@
 **Test.** The fault case of this name.
 
 **Cost.** One more write for each 2 MiB of a commit. The bytes on disk are the same.
+
+**What remains.** The highest peaks of six runs were 95 to 119 MiB. That margin is too thin to call the bug closed. The next step is a start that reads a segment in pieces.

@@ -187,3 +187,14 @@ fn a_cached_membership_comes_back_unless_it_is_damaged() {
     fs::write(root.path().join("membership"), "rubbish").unwrap();
     assert_eq!(dir.cached_membership().unwrap(), None);
 }
+
+#[test]
+fn a_second_revert_keeps_the_votes_that_the_first_set_aside() {
+    let root = tempfile::tempdir().unwrap();
+    for name in ["first", "second"] {
+        std::fs::create_dir_all(root.path().join("votes").join(name)).unwrap();
+        gridlog_storage::reverted::set_aside(root.path()).unwrap();
+    }
+    let names = ["reverted-votes/first", "reverted-votes/reverted-votes/second", "votes"];
+    assert_eq!(names.map(|name| root.path().join(name).exists()), [true, true, false]);
+}

@@ -13,12 +13,16 @@ const REVERTED_FOLDER: &str = "reverted-votes";
 
 /// Durably takes the log out of the `data` folder's use. The log must be closed.
 pub fn set_aside(data: &Path) -> io::Result<()> {
-    discard(data)?;
-    fs::rename(data.join(FOLDER), data.join(REVERTED_FOLDER))?;
-    fs::File::open(data)?.sync_all()
+    // An earlier log that is still there may have the only copy of a vote, so this one goes inside it.
+    let mut parent = data.to_owned();
+    while parent.join(REVERTED_FOLDER).try_exists()? {
+        parent.push(REVERTED_FOLDER);
+    }
+    fs::rename(data.join(FOLDER), parent.join(REVERTED_FOLDER))?;
+    [&parent, data].into_iter().try_for_each(|folder| fs::File::open(folder)?.sync_all())
 }
 
-/// Deletes the log that was set aside, if there is one.
+/// Deletes the logs that were set aside, if there are any.
 pub fn discard(data: &Path) -> io::Result<()> {
     match fs::remove_dir_all(data.join(REVERTED_FOLDER)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
