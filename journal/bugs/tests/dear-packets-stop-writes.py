@@ -42,12 +42,12 @@ SIDECARS, SHARDS, RATE, SECONDS = 48, int(os.environ.get("SHARDS", "4")), int(os
 
 
 def scenario():
-    counts = dict(batcher=1, leader=2, proxy=3, acceptor=3, replica=3 * SHARDS, sidecar=SIDECARS)
+    counts = {"batcher": 1, "leader": 2, "proxy": 3, "acceptor": 3, "replica": 3 * SHARDS, "sidecar": SIDECARS}
     roles = [role for role, count in counts.items() for _ in range(count)]
     hosts = [f"127.0.1.{number} {role}" for number, role in enumerate(roles, 1)]
     layout = f"--shards {SHARDS} --lanes 1 --batchers 1 --unbatchers 0 --proxies 3 --grid 3x1".split()
-    env = None if CONTROL else dict(LD_PRELOAD=shim(DEAR_PACKETS))
-    with Hosts(*layout, hosts=hosts, settings=dict(memory_limit_mib=1024), in_memory=True) as cluster:
+    env = None if CONTROL else {"LD_PRELOAD": shim(DEAR_PACKETS)}
+    with Hosts(*layout, hosts=hosts, settings={"memory_limit_mib": 1024}, in_memory=True) as cluster:
         cluster.start_all(env=lambda name: env if name.startswith(("proxy", "acceptor")) else None)
         load = Load(cluster, loaded(cluster, WORKLOAD, volumes=100), RATE, SECONDS).finish().show()
         answered = load.answered(5, SECONDS)

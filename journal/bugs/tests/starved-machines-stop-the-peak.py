@@ -17,11 +17,11 @@ STARVED_AT, JUDGED_AT, SECONDS = 3, 6, 21
 
 
 def scenario():
-    counts = dict(batcher=3, leader=2, proxy=3, acceptor=3, replica=3)
+    counts = {"batcher": 3, "leader": 2, "proxy": 3, "acceptor": 3, "replica": 3}
     roles = [role for role, count in counts.items() for _ in range(count)]
     hosts = [f"127.0.1.{number} {role}" for number, role in enumerate(roles, 1)]
-    layout, syncs = "--lanes 1 --batchers 3 --unbatchers 0 --proxies 3".split(), SlowSyncs()
-    with Hosts(*layout, hosts=hosts, settings=dict(memory_limit_mib=1024), in_memory=True) as cluster:
+    layout, syncs = ["--lanes", "1", "--batchers", "3", "--unbatchers", "0", "--proxies", "3"], SlowSyncs()
+    with Hosts(*layout, hosts=hosts, settings={"memory_limit_mib": 1024}, in_memory=True) as cluster:
         cluster.start_all(env=lambda name: syncs.env if name.startswith("acceptor") else None)
 
         def counts(prefix, counter):
