@@ -6,7 +6,7 @@
 
 **Cause.** It asked its peer for the quickest way, but a peer offered only the checkpoint that it happened to have. Checkpoints are due by the journal's bytes, and these commands are dear and short.
 
-**Fix.** That question now makes a checkpoint due, if the asker lacks more of the journal than a copy would take. The replica then repeats it every second.
+**Fix.** That question now makes a checkpoint due, if the asker lacks more of the journal than a copy would take. The replica then repeats it every second, unless pages are on their way. Without that condition the answers filled a thin link, and four seeds of `--lasting` failed.
 The source writes at most six bytes of snapshots for each byte of slots, as under its other rules.
 
 The first version offered any checkpoint that was smaller than the journal it skipped. In 13 of 480 seeds of `--lasting --large`, a rebuild over a thin link then threw away the pages that were on their way, and ended too late.

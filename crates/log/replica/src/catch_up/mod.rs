@@ -188,7 +188,9 @@ impl Replica {
             }
             Stage::LogCatchUp(log) => {
                 log.fill_window(delivered, asker, cx);
-                if is_slow && cx.now >= self.next_shortcut.min(log.next_inquiry) {
+                // While pages are on their way the link is the limit, and each answer adds to its load.
+                let is_repeat_due = cx.now >= log.next_inquiry && !asker.is_waiting();
+                if is_slow && (cx.now >= self.next_shortcut || is_repeat_due) {
                     log.next_inquiry = cx.now + catch_up_pace_period(cx);
                     self.next_shortcut = next_shortcut;
                     asker.ask(Question::QuickestAfter(delivered), cx);
