@@ -1,4 +1,4 @@
-# dead-shard-empties-the-sidecars
+# dead-shard-empties-the-sidecars (open)
 
 **Found by** an independent test of the write and read paths.
 
@@ -6,9 +6,10 @@
 
 **Cause.** A batcher learns of a shard only by using it. The batchers behind the sidecars are idle, so they seemed to reach everything.
 
-**Fix.** In a cluster with sidecars, the other batchers send each unused shard a report every 2 s. They call a shard out of reach as soon as they refuse its requests, which is before a sidecar does.
+**What was tried.** In `8e5e5611` the other batchers sent each unused shard a report every 2 s, and called a shard out of reach before a sidecar did. The sidecar then kept all its writes.
+But an independent test found a worse bug, `dead-shard-pins-a-cut-sidecar`. One dead shard put every batcher out of reach, so a client never left a sidecar that was cut from all the replicas. We undid the change.
+
+A batcher reports one distance for all shards. A fix needs those probes, and also a distance that grows with the number of shards that are lost.
 Letting only the clients that need the shard leave would not do, since with one large volume that is every client.
 
-**Test.** `an_idle_batcher_looks_nearer_than_a_sidecar_only_if_it_reaches_the_silent_shard`. In the fault case the sidecar now keeps 100% of the writes, and it kept none.
-
-**Cost.** Each such batcher has a link to every shard, and wakes for its reviews while it is idle.
+**Test.** The fault case of this name is expected to fail.

@@ -39,9 +39,6 @@ pub(super) struct Shards {
     /// Together these are no more than the first windows of a few batchers.
     least_window_share: f64,
     pub have_homes: bool,
-    /// Whether sidecars' clients may come to this batcher. It then probes the shards that it does not
-    /// use, or it would seem to reach a shard that is down, and draw the clients of every sidecar.
-    backs_up_sidecars: bool,
     /// For [doubts](super::home) about homes that are slow.
     doubts: RetryBudget,
     last_pong: Time,
@@ -123,11 +120,6 @@ impl Shard {
     fn is_in_use(&self, cx: &Context) -> bool {
         let is_recent = |at| cx.now.since(at) < timeouts::pool_use_memory(cx);
         self.home.is_none() || self.reported.is_some_and(is_recent)
-    }
-
-    fn is_due_a_probe(&self, cx: &Context) -> bool {
-        let is_old = |at| cx.now.since(at) > timeouts::lasting_shard_outage(cx) / 2;
-        self.home.is_some() && self.reported.is_none_or(is_old)
     }
 
     /// Sends a report to the replicas in use, if the shard has a home and a report is due.
@@ -228,8 +220,6 @@ impl Shards {
             picked: Vec::new(),
             least_window_share: cx.settings.fan_out as f64 / 2.0 / batchers as f64,
             have_homes: rank.is_some(),
-            backs_up_sidecars: count(Role::Sidecar) > 0
-                && !cx.membership.has_role(cx.me, Role::Sidecar),
             doubts: RetryBudget::new(DOUBTS_AT_ONCE),
             last_pong: cx.now,
             fan_in: FanIn::new(cx),
@@ -366,10 +356,7 @@ impl Shards {
             return all.filter_map(to_shard).max().unwrap_or_default();
         }
         let is_old = |at| cx.now.since(at) > timeouts::lasting_shard_outage(cx);
-        // It must say so before any sidecar does.
-        let is_lost =
-            |it: &Shard| it.down_since.is_some_and(is_old) || self.backs_up_sidecars && !it.is_up;
-        if all.clone().any(is_lost) {
+        if all.clone().any(|shard| shard.down_since.is_some_and(is_old)) {
             return OUT_OF_REACH;
         }
         let if_in_use =
@@ -459,14 +446,13 @@ impl Shards {
                 (Resource::Shard(id), admission.is_pressed(Resource::Shard(id)));
             let Some(shard) = shard.as_mut().filter(|_| is_review || is_pressed) else { continue };
             shard.is_pressed = is_pressed;
-            shard.asked_for |= self.backs_up_sidecars && shard.is_due_a_probe(cx);
             if shard.sole_home().is_some() {
                 // If this ends in doubt, the others are sent a report at once.
                 shard.review(&mut self.doubts, cx);
             }
             shard.ping(id, admission, cx);
             shard.review(&mut self.doubts, cx);
-            self.needs_review |= self.backs_up_sidecars || shard.needs_review();
+            self.needs_review |= shard.needs_review();
             // Reads that are stuck at one replica must not keep their tenants from using the others.
             shard.replicas.stuck(cx).for_each(|it| admission.forget_reads(id, it));
             if !shard.is_up {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_protocol::peers::OUT_OF_REACH;
 use gridlog_protocol::wire::fan_out::FanOut;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::message::{Message, ToBatcher, ToLeader, ToProxy};
@@ -398,20 +397,4 @@ fn a_relay_behind_a_slow_link_is_passed_over_for_as_long_as_that_lasts() {
             assert!(c.applied("r3") >= last, "with a delay of {delay_ms} ms");
         }
     }
-}
-
-/// Returns whether `b1` and the sidecar each tell a new client that a shard is out of reach.
-fn are_out_of_reach_after(lost: &str) -> [bool; 2] {
-    let mut c = Cluster::new(Shape { has_sidecar: true, shards: 3, ..LARGE });
-    c.run_ms(1000);
-    c.lose(lost);
-    c.read();
-    c.run_ms(4500);
-    ["b1", "b2"].map(|batcher| c.welcome(batcher).distance >= OUT_OF_REACH)
-}
-
-#[test]
-fn an_idle_batcher_looks_nearer_than_a_sidecar_only_if_it_reaches_the_silent_shard() {
-    assert_eq!(are_out_of_reach_after("* > r1,r2"), [true, true]);
-    assert_eq!(are_out_of_reach_after("b2 > r1,r2"), [false, true]);
 }
