@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::catch_up::presence::PeerPresence;
+use gridlog_protocol::membership::Flag;
 use gridlog_protocol::timeouts::DURABILITY_REPORT;
 use gridlog_protocol::wire::assignment::PayloadId;
 use gridlog_protocol::wire::catch_up::{Answer, Question};
@@ -362,7 +363,11 @@ impl ReplicaRole for Replica {
         self.exporter.poll(cx);
         self.report_to_peers(self.durable(), cx);
         let period = DURABILITY_REPORT.period(cx.settings.patience);
-        if cx.every(&mut self.next_report, period) | self.state_hashes.take_news() {
+        let is_due = cx.every(&mut self.next_report, period) | self.state_hashes.take_news();
+        // The leader would take an empty report for news that disputed files have been moved aside.
+        let may_be_disputed =
+            !self.state_hashes.is_recalled || cx.membership.has_flag(cx.me, Flag::Diverged);
+        if is_due && !(self.is_loading() && may_be_disputed) {
             let (durable, dispute) = (self.durable(), self.dispute(cx));
             cx.tell_leaders(ToLeader::Checkpointed { durable, dispute });
         }

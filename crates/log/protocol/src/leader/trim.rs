@@ -11,7 +11,7 @@ pub(super) struct Checkpoints {
     /// The rule of each shard that holds or follows any partition.
     rules: Vec<CopyRule>,
     reports: BTreeMap<NodeId, Report>,
-    /// The replicas that have reported a dispute, and no sound copy since.
+    /// The replicas that have reported a dispute, and no sound copy since, until the log records it.
     disputing: BTreeSet<NodeId>,
     /// What was safe to trim at recent times, oldest first.
     history: VecDeque<(Time, Slot)>,
@@ -40,6 +40,7 @@ impl Checkpoints {
 
     pub fn on_membership(&mut self, membership: &Membership) {
         self.rules = rules_in_use(membership);
+        self.disputing.retain(|&it| !membership.has_flag(it, Flag::Diverged));
     }
 
     /// The latest word counts, not the highest: a disk may have been lost since.
@@ -51,7 +52,7 @@ impl Checkpoints {
         Progress { trimmed, committed, .. }: Progress,
         cx: &Context,
     ) {
-        if dispute.is_some() {
+        if dispute.is_some() && !cx.membership.has_flag(replica, Flag::Diverged) {
             self.disputing.insert(replica);
         } else if durable > Slot::default() {
             // A replica that has just started reports nothing saved, before it has read its verdict.
@@ -108,10 +109,14 @@ impl Checkpoints {
         self.reports.contains_key(&replica)
     }
 
-    /// How far a replica's files last reached, whether or not their state is right.
-    fn reach(&self, replica: NodeId) -> Slot {
-        let reach = |it: &Report| it.dispute.map_or(it.durable, |dispute| dispute.durable);
-        self.reports.get(&replica).map(reach).unwrap_or_default()
+    /// The slot after which a diverged replica needs the log. One whose disputed files have been moved
+    /// aside is rebuilt from its peers like any other, and needs none.
+    fn needs_log_after(&self, replica: NodeId, trimmed: Slot) -> Option<Slot> {
+        match self.reports.get(&replica) {
+            None => Some(Slot::default()),
+            Some(Report { dispute: Some(dispute), .. }) => Some(dispute.durable),
+            Some(report) => Some(report.durable).filter(|&it| it >= trimmed.max(Slot(1))),
+        }
     }
 
     fn recent(&self, replica: NodeId, cx: &Context) -> Option<&Report> {
@@ -144,7 +149,10 @@ impl Checkpoints {
     /// right, only the log can bring it up to date.
     pub fn trim_point(&mut self, trimmed: Slot, cx: &Context) -> Slot {
         let point = self.trim_point_by_copies(trimmed, cx);
-        self.diverged(cx).into_iter().map(|it| self.reach(it)).fold(point, Slot::min)
+        self.diverged(cx)
+            .into_iter()
+            .filter_map(|it| self.needs_log_after(it, trimmed))
+            .fold(point, Slot::min)
     }
 
     /// This trails what is safe while any replica still needs the slots, for a limited time, since

@@ -123,3 +123,28 @@ fn a_new_replica_counts_as_unstarted_through_restarts_of_the_leaders() {
     let leader = c.leader();
     assert_eq!(c.host(&leader).status().healer.unwrap().obstacles, [""; 0]);
 }
+
+#[test]
+fn the_log_is_trimmed_while_an_outvoted_replica_is_rebuilt_in_an_empty_folder() {
+    let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    ["r2", "r3"].into_iter().for_each(|replica| c.save_at_once(replica));
+    c.commit("x");
+    let applied = outvote_and_forget(&mut c, "r1");
+    c.start("r1");
+    c.run_ms(30_000);
+    assert!(has_flag(&mut c, Flag::Diverged) && c.acceptor("a2").trimmed > applied);
+}
+
+#[test]
+fn a_standby_that_missed_the_end_of_a_divergence_does_not_log_it_again() {
+    let mut c = saving(Shape { replicas: 3, ..MAJORITY });
+    judge(&mut c, "r1", Verdict::Outvoted(Slot(1)));
+    c.isolate("l2");
+    judge(&mut c, "r1", Verdict::Sound);
+    c.crash("r1");
+    c.heal();
+    c.run_ms(2000);
+    c.crash("l1");
+    c.run_ms(5000);
+    assert!(c.leads("l2") && !has_flag(&mut c, Flag::Diverged));
+}

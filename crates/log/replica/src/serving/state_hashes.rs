@@ -28,6 +28,8 @@ pub(crate) struct StateHashes {
     verdict: Verdict,
     /// The leaders have yet to be told of the verdict.
     is_news: bool,
+    /// The verdict on the disk has been read.
+    pub is_recalled: bool,
     theirs: BTreeMap<NodeId, Vec<StateHash>>,
     next_send: Time,
 }
@@ -70,7 +72,7 @@ impl StateHashes {
 
     /// Takes the verdict that an earlier run left on the disk.
     pub fn on_recalled(&mut self, verdict: Verdict, shard: ShardId, cx: &mut JobContext) {
-        self.verdict = verdict;
+        (self.verdict, self.is_recalled) = (verdict, true);
         self.complaint(cx).inspect(|complaint| tracing::error!("{complaint}"));
         self.judge(shard, cx);
     }

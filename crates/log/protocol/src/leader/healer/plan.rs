@@ -262,7 +262,9 @@ impl Plan<'_> {
     }
 
     fn is_unstarted(&self, replica: NodeId) -> bool {
-        self.now.has_flag(replica, Flag::Unstarted) && self.roll.calls_known(replica) == 0
+        // Before format 5 there are no flags, and only the roll call remembers.
+        (self.now.has_flag(replica, Flag::Unstarted) || self.roll.is_newcomer(replica))
+            && self.roll.calls_known(replica) == 0
     }
 
     fn is_slow(&self, successor: NodeId) -> bool {

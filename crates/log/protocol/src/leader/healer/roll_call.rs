@@ -26,6 +26,8 @@ struct Record {
     missed: u64,
     /// How many calls have ended since it was first heard.
     known: u64,
+    /// It was added while this node was calling the roll.
+    is_newcomer: bool,
     /// For a replica: its successor at the last call, and how many have been removed since
     /// the replica itself was last saving.
     successor: Option<NodeId>,
@@ -89,9 +91,11 @@ impl RollCall {
             it.known += u64::from(is_heard || it.known > 0);
             (it.has_answered, it.is_heard_elsewhere) = (false, false);
         }
+        let is_newcomer = !self.0.is_empty();
         for (&id, member) in &membership.nodes {
             if member.is_blank() || member.roles.iter().copied().any(is_watched) {
-                let it = self.0.entry(id).or_default();
+                let it =
+                    self.0.entry(id).or_insert_with(|| Record { is_newcomer, ..Record::default() });
                 let is_lost = it.successor.is_some_and(|new| !membership.nodes.contains_key(&new));
                 it.lost_successors += u32::from(is_lost);
                 it.successor =
@@ -127,6 +131,10 @@ impl RollCall {
     /// How many calls have ended since the node was first heard.
     pub fn calls_known(&self, node: NodeId) -> u64 {
         self.0.get(&node).map_or(0, |it| it.known)
+    }
+
+    pub fn is_newcomer(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|it| it.is_newcomer)
     }
 
     pub fn lost_successors(&self, replica: NodeId) -> u32 {

@@ -370,7 +370,6 @@ fn replicas_that_an_operator_has_yet_to_start_get_no_successor() {
     let mut rig = Rig::new();
     let new = [("x", "r3"), ("y", "r3"), ("z", "r3"), ("w", "r0")].map(|it| member(it.0, it.1));
     rig.now.nodes.extend((100..).map(NodeId).zip(new));
-    rig.now.flags.extend((100..104).map(|id| (Flag::Unstarted, NodeId(id))));
     rig.member("wr0").zone = "x".into();
     rig.start("xr3");
     assert_eq!(rig.heal(2 * REBUILD), "");
