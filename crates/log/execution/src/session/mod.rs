@@ -289,9 +289,14 @@ impl Sessions {
         self.reviews.insert((review_ms, client));
     }
 
+    /// Only altered memory breaks the invariant. That is reported, so that the replica reloads and its node goes on.
     fn remove(&mut self, client: ClientId) {
-        let session = self.table.remove(&client.into()).expect("it is in the table");
-        assert!(self.reviews.remove(&(session.review_ms, client)), "every session has a review");
+        let Some(session) = self.table.remove(&client.into()) else {
+            return alteration::report("a session that is due for review is not in the table");
+        };
+        if !self.reviews.remove(&(session.review_ms, client)) {
+            alteration::report("a session has no review");
+        }
         self.shares.give_back(session.principal);
         self.checksum = self.checksum.wrapping_sub(checksum(client, &session));
         if self.table.capacity() > 4 * self.table.len() {
@@ -396,5 +401,26 @@ mod tests {
             assert!(sessions.renew(CLIENT, Principal(7), Seq(5), 50, 100));
             assert_eq!(sessions.is_intact(), index == 0, "alteration {index}");
         }
+    }
+
+    #[test]
+    fn the_review_of_an_altered_session_reports_it_and_does_not_panic() {
+        let findings = |alter: fn(&mut Sessions)| {
+            let mut sessions = Sessions::default();
+            sessions.adopt(CLIENT, Principal(7), Seq(0), Term { until_ms: 100, ttl_ms: 100 });
+            alter(&mut sessions);
+            sessions.remove_some_expired(200);
+            [alteration::take().is_some(), !sessions.is_intact()]
+        };
+        let alter_id = |it: &mut Sessions| {
+            let session = it.table.remove(&CLIENT.into()).unwrap();
+            it.table.insert(ClientId(CLIENT.0 ^ 64).into(), session);
+        };
+        let alter_tenant =
+            |it: &mut Sessions| it.table.get_mut(&CLIENT.into()).unwrap().principal.0 ^= 1;
+        assert_eq!(findings(|_| {}), [false; 2]);
+        assert_eq!(findings(alter_id), [true; 2]);
+        assert_eq!(findings(alter_tenant), [true; 2]);
+        assert_eq!(findings(|it| it.reviews = [(100 ^ 1, CLIENT)].into()), [true; 2]);
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_machine::alteration;
 use gridlog_protocol::log_format::{FEW_SESSIONS, MAX_SESSIONS, MIN_SESSIONS, NEWCOMERS_DIVISOR};
 use gridlog_protocol::{Membership, NodeId, Principal, Role};
 use serde::{Deserialize, Serialize};
@@ -43,7 +44,9 @@ impl Shares {
     }
 
     pub fn give_back(&mut self, tenant: Principal) {
-        let held = self.by_tenant.get_mut(&tenant).expect("every session is counted");
+        let Some(held) = self.by_tenant.get_mut(&tenant) else {
+            return alteration::report("a session's tenant has no count of sessions");
+        };
         (*held, self.open) = (*held - 1, self.open - 1);
         if *held == 0 {
             self.by_tenant.remove(&tenant);
