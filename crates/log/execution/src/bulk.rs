@@ -25,6 +25,9 @@ use gridlog_protocol::wire::value::Command;
 use gridlog_protocol::{LogFormat, PartitionId, StateMachine};
 use serde::{Deserialize, Serialize};
 
+/// No transaction adds this much, and a vote that says so must not overflow the sums.
+const MAX_GROWTH_BYTES: u64 = u32::MAX as u64;
+
 /// What one shard has admitted lately.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BulkLimiter {
@@ -108,6 +111,27 @@ impl BulkLimiter {
         !self.admit(account, growth_bytes, budget)
     }
 
+    /// The same for a further part of something that has been admitted. Its account may owe a share
+    /// for the earlier parts alone, so only the whole budget holds it back.
+    pub fn hold_back_rest(
+        &mut self,
+        id: PartitionId,
+        growth_bytes: u64,
+        log_ms: u64,
+        limit_bytes: u64,
+    ) -> bool {
+        if !self.hold_back_one(id, growth_bytes, log_ms, limit_bytes) {
+            return false;
+        }
+        let is_spent = *self.debt_bytes >= budget_bytes(limit_bytes);
+        if !is_spent {
+            let growth = growth_bytes.min(MAX_GROWTH_BYTES);
+            self.accounts.get_or_insert_with(id, Account::default).debt_bytes += growth;
+            *self.debt_bytes.edit() += growth;
+        }
+        is_spent
+    }
+
     pub fn is_intact(&self) -> bool {
         let BulkLimiter { interval, accounts, debt_bytes, reserve_used_bytes } = self;
         accounts.is_intact()
@@ -115,8 +139,7 @@ impl BulkLimiter {
     }
 
     fn admit(&mut self, id: PartitionId, growth: u64, budget: u64) -> bool {
-        // No transaction adds this much, and a vote that says so must not overflow the sums.
-        let growth = growth.min(u32::MAX.into());
+        let growth = growth.min(MAX_GROWTH_BYTES);
         let sharers = self.accounts.len() + usize::from(!self.accounts.contains_key(&id));
         let mut account = self.accounts.get_or_insert_with(id, Account::default);
         account.asked_in_interval = *self.interval;

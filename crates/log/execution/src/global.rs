@@ -497,10 +497,11 @@ impl GlobalState {
     /// that may have been withdrawn since, and its next attempt finds out. Only that
     /// applies to a vote whose growth an earlier one has stated, for which `bytes` is zero.
     pub(crate) fn hold_back_vote(&mut self, vote: &VoteGrowth) -> bool {
+        let (format, now_ms) = (self.format(), self.clock.now_ms());
         let Some(limits) = self.era.limits() else { return false };
         let limit_bytes = counted_limit_bytes(self.memory.values()) / VOTE_GROWTH_DIVISOR;
         vote.transaction < limits.restricted_at
-            || vote.bytes > 0 && limits.growth.hold_back(vote, self.clock.now_ms(), limit_bytes)
+            || vote.bytes > 0 && limits.growth.hold_back(vote, format, now_ms, limit_bytes)
     }
 
     pub(crate) fn apply_memory_report(&mut self, encoded: &[u8]) {
