@@ -19,7 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{Break, Continue};
 
-use gridlog_machine::{Actions, Moment, Position};
+use gridlog_machine::{Actions, Moment, Position, work};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -39,6 +39,10 @@ use crate::store::{EntryId, Packed, Record, Usage};
 pub const NOTES: Usage = Usage { names: 2, bytes: 0 };
 /// Tells those records from files, none of which has this version.
 pub const NOTE_VERSION: u64 = MAX_NUMBER;
+/// What a list is charged for each entry that has expired and has yet to be freed. Its answer does not show those.
+const SKIPPED_NOTE_NS: u64 = 100;
+/// What a list is charged for the 65 searches of [`Namespace::last_expiry_ms`].
+const LAST_EXPIRY_NS: u64 = 65 * SKIPPED_NOTE_NS;
 
 /// What a partition keeps about deleted entries, beside its store.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -197,6 +201,10 @@ impl Namespace {
         let directory = self.known_directory(Path::of_stored(&path));
         let limit = limit.map_or(MAX_PAGE_ENTRIES, |limit| limit.min(MAX_PAGE_ENTRIES)) as usize;
         let mut page = TrashPage { keep_s: trash.mtime_ms / 1000, ..TrashPage::default() };
+        work::report(LAST_EXPIRY_NS);
+        if self.last_expiry_ms(volume.name()) <= Some(log_ms) {
+            return Ok(Answer::Trash(page));
+        }
         let (start, mut bytes) = (note_name(after.map_or(0, |id| id + 1)), 0);
         _ = self.store.directory(directory).entries.scan_from(start.as_bytes(), |name, value| {
             let note = Packed(value).unpack();
@@ -204,6 +212,7 @@ impl Namespace {
                 return Break(());
             }
             if expiry_ms(&trash, &note) <= log_ms {
+                work::report(SKIPPED_NOTE_NS);
                 return Continue(());
             }
             page.more = page.entries.len() == limit || bytes >= FULL_PAGE_BYTES;

@@ -20,10 +20,11 @@ use crate::api::{
     Error, MAX_ADDED_PLACEHOLDERS, MAX_HOLDERS_AFTER_RENAME, MAX_RANGES, MAX_REHOMED_DIRECTORIES,
     MAX_SPLIT_DEPTH, MAX_SPLIT_DIRECTORIES, Redirect, partition_of,
 };
+use crate::hidden::TRASH;
 use crate::layout::{Row, SplitDirectory};
-use crate::namespace::Namespace;
 use crate::namespace::quota::{Room, Shortfall};
 use crate::namespace::rename::{Move, Rename};
+use crate::namespace::{Namespace, format_4};
 use crate::store::{DirectoryId, EntryId, Usage};
 
 /// Leaves room in the old home's vote for whatever else it says.
@@ -183,6 +184,7 @@ impl Namespace {
 
 /// Decides a rename whose source is split, and whose holders have all voted.
 pub fn judge<'a>(
+    at: Moment,
     rename: &Rename<'_>,
     moved: &Move,
     evidence: &'a Evidence<'a>,
@@ -201,7 +203,8 @@ pub fn judge<'a>(
     let ancestors = evidence.ancestors.as_ref().ok_or(Redirect::NeedsSplit)?;
     require(ancestors.ids.len() == rename.to.parent().depth())?;
     if rename.crosses_volumes() {
-        check_table(ancestors, evidence)?;
+        let is_trash = rename.to.volume().is_some_and(|it| it.starts_with(TRASH));
+        check_table(ancestors, is_trash && !format_4::governs(at), evidence)?;
     }
     check_room(&ancestors.ids[rename.common_depth()..], rename, moved.growth, evidence)?;
     if evidence.would_grow_when_stopped {
@@ -231,12 +234,15 @@ fn check_room(
 }
 
 /// Checks that the target's volume can take the directory. Merges soon make room in a full table.
-fn check_table(ancestors: &Ancestors, evidence: &Evidence<'_>) -> Result<(), Halt> {
+///
+/// Nothing merges the table of a trash, and nobody reads it whole, so only memory bounds its size. Its
+/// holders must still fit in a transaction.
+fn check_table(ancestors: &Ancestors, is_trash: bool, evidence: &Evidence<'_>) -> Result<(), Halt> {
     let Ancestors { size, most_holders, .. } = ancestors;
     let added = evidence.split(End::Source).map(|split| split.size).unwrap_or_default();
-    let fits = size.directories + added.directories <= MAX_SPLIT_DIRECTORIES
-        && size.ranges + added.ranges <= MAX_RANGES
-        && *most_holders <= MAX_HOLDERS_AFTER_RENAME;
+    let is_small = size.directories + added.directories <= MAX_SPLIT_DIRECTORIES
+        && size.ranges + added.ranges <= MAX_RANGES;
+    let fits = (is_trash || is_small) && *most_holders <= MAX_HOLDERS_AFTER_RENAME;
     if fits { Ok(()) } else { Err(Redirect::TableFull.into()) }
 }
 
@@ -324,5 +330,23 @@ impl Namespace {
         }
         self.layout.end_batch();
         self.prune(all);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::namespace::transaction::votes::TableSize;
+
+    #[test]
+    fn a_trash_is_limited_only_in_its_holders() {
+        let fits = |is_trash, most_holders| {
+            let size = TableSize { directories: MAX_SPLIT_DIRECTORIES + 1, ranges: MAX_RANGES + 1 };
+            let ancestors = Ancestors { ids: Vec::new(), size, most_holders };
+            check_table(&ancestors, is_trash, &Evidence::default()).is_ok()
+        };
+        assert!(fits(true, MAX_HOLDERS_AFTER_RENAME));
+        assert!(!fits(true, MAX_HOLDERS_AFTER_RENAME + 1));
+        assert!(!fits(false, 2));
     }
 }

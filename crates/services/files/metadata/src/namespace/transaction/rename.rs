@@ -154,7 +154,7 @@ pub fn judge<'a>(
     }
     let cargo = match moved.source.record.kind {
         _ if source.is_split => {
-            Cargo::SplitDirectory(directory_wide::judge(rename, &moved, evidence)?)
+            Cargo::SplitDirectory(directory_wide::judge(at, rename, &moved, evidence)?)
         }
         _ if source.owner == target.owner => Cargo::Nothing,
         Kind::File | Kind::Symlink if moved.source.omitted_bytes == 0 => Cargo::File,

@@ -1,6 +1,6 @@
 //! Recursive deletes, the trash, and the reaper that frees both.
 
-use gridlog_machine::StateMachine;
+use gridlog_machine::{LogFormat, StateMachine};
 
 use super::*;
 
@@ -207,4 +207,66 @@ fn a_volume_that_has_been_emptied_into_its_trash_stays_until_the_last_entry_expi
         service.run(delete("/v")).unwrap();
         assert_eq!((service.bytes(), service.digest()), (0, 0));
     }
+}
+
+/// What a list is charged in a trash with so many expired entries that have not been freed, and live ones.
+fn work_of_a_list(expired: usize, live: usize) -> u64 {
+    let mut service = Service::with(&["/v/"]);
+    service.log.is_checked = false;
+    service.keep(3600);
+    for count in [expired, live] {
+        service.at.log_ms += 60_000;
+        for _ in 0..count {
+            service.run(create("/v/f", 1)).unwrap();
+            service.run(delete_all("/v/f")).unwrap();
+        }
+    }
+    service.at.log_ms += 3_550_000;
+    let list = codec::encode(&Op::TrashList { path: "/v", after: None, limit: None });
+    let (log_ms, mut result) = (service.at.log_ms, Vec::new());
+    gridlog_machine::work::take();
+    service.partition(home()).read(log_ms, &list, &mut result);
+    let Reply::Ok(Answer::Trash(page)) = decode_exactly(&result) else { panic!() };
+    assert_eq!(page.entries.len(), live);
+    gridlog_machine::work::take()
+}
+
+#[test]
+fn a_list_is_charged_for_the_expired_entries_that_it_passes() {
+    assert!(work_of_a_list(1000, 1) >= work_of_a_list(0, 1) + 100_000);
+}
+
+#[test]
+fn a_list_of_a_trash_that_has_wholly_expired_passes_no_entry() {
+    assert_eq!(work_of_a_list(1000, 0), work_of_a_list(0, 0));
+}
+
+#[test]
+#[should_panic(expected = "expired-trash-stalls-a-lane")]
+fn one_list_passes_a_bounded_number_of_expired_entries() {
+    assert!(work_of_a_list(40_000, 1) <= work_of_a_list(20_000, 1), "expired-trash-stalls-a-lane");
+}
+
+#[test]
+fn a_trash_takes_more_split_directories_than_a_volume_from_format_5_on() {
+    let mut service = Service::new();
+    (service.at.format, service.log.is_checked) = (LogFormat::V4, false);
+    service.run(mkdir("/v")).unwrap();
+    service.split("/v");
+    service.transfer("/v", "", Some("m"), A);
+    service.keep(3600);
+    let delete = delete_all("/v/d");
+    for count in 1..=MAX_SPLIT_DIRECTORIES {
+        service.run(mkdir("/v/d")).unwrap();
+        service.split("/v/d");
+        let expected =
+            if count < MAX_SPLIT_DIRECTORIES { DONE } else { redirect(Redirect::TableFull) };
+        assert_eq!(service.follow(delete, delete.route()), expected);
+    }
+    service.at.format = LogFormat::V5;
+    assert_eq!(service.follow(delete, delete.route()), DONE);
+    service.keep(0);
+    service.assert_idle();
+    service.log.is_checked = true;
+    service.run(mkdir("/v/d")).unwrap();
 }
