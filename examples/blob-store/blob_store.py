@@ -24,7 +24,8 @@ class BlobStore:
     def __init__(self, files: gridlog.Client, volume: str, folder: Path, lease_s: float = 30):
         self.files, self.volume, self.lease_s = files, volume, lease_s
         self.uploads = f"{volume}/.uploads"
-        self.staged, self.blobs = folder / "staged", folder / "blobs"
+        # Volumes may share the blobs. A collector knows only its own volume's uploads.
+        self.staged, self.blobs = folder / "uploads" / volume.strip("/"), folder / "blobs"
         files.mkdir(self.uploads, parents=True)
         for local in (self.staged, self.blobs):
             local.mkdir(parents=True, exist_ok=True)
@@ -40,7 +41,7 @@ class BlobStore:
             self.files.set_attr(upload, size=len(contents), token=lease.token)
             (self.staged / blob).rename(self.blobs / blob)
             sync(self.blobs)
-            self.files.rename(upload, path, replace=True, token=lease.token)
+            self._put_in_place(upload, path, lease.token)
 
     def read(self, path: str) -> bytes:
         return (self.blobs / str(self.files.stat(path).id)).read_bytes()
@@ -85,6 +86,19 @@ class BlobStore:
         """Erases the blobs of files that were made after a backup. Its restore prints their IDs."""
         names = [*os.listdir(self.staged), *os.listdir(self.blobs)]
         self._erase_blobs([name for name in names if int(name) in lost_ids])
+
+    def _put_in_place(self, upload: str, path: str, token: int) -> None:
+        """The previous writer's lease has moved to `path` with its file, so this waits it out."""
+        deadline, pause_s = time.monotonic() + 2 * self.lease_s, 0.001
+        while True:
+            try:
+                self.files.rename(upload, path, replace=True, token=token)
+                return
+            except errors.LeaseHeld:
+                if time.monotonic() >= deadline:
+                    raise
+            time.sleep(pause_s)
+            pause_s = min(2 * pause_s, 0.1)
 
     def _pages(self) -> Iterator[tuple[str, pb.Attributes, bool]]:
         """Each page's path and attributes, and whether an earlier cluster made it."""
