@@ -40,4 +40,4 @@ It found no test that hides a loss of data.
 | The generator and the model of the namespace | They stop collection only by force, so no model judges an unforced stop that races with deletes | **To do:** assert that one which succeeds leaves no file owed |
 | `check_knows_of_trash` | It allows a stale flag in every test | **To do:** allow that only after an upgrade or an uneven restore |
 | The healer's test of a successor that dies | It covers only the last spare. A fault that ends every successor now uses up a spare every five minutes | [The attempts are bounded](bugs/dying-successors-use-up-the-spares.md), with a test. The planted bug `healer-drops-a-dead-successor` says what it now does |
-| The Go test of collectors | No test shows that only an administrator may force a stop, though the code demands it | **To do** |
+| The Go test of collectors | No test shows that only an administrator may force a stop, though the code demands it | It now demands that a collector's forced stop is denied |

@@ -17,6 +17,9 @@ func TestADeadFileComesAgainUntilItHasBeenErased(t *testing.T) {
 	if err := files.StopCollecting(ctx, "/acme"); !errors.Is(err, gridlog.ErrDenied) {
 		t.Fatalf("a collector that stops the collection got %v", err)
 	}
+	if err := files.AbandonCollecting(ctx, "/acme"); !errors.Is(err, gridlog.ErrDenied) {
+		t.Fatalf("a collector that forces the collection to stop got %v", err)
+	}
 	cluster.run("collect", "on", "/acme")
 	id := must(files.Create(ctx, "/acme/f", gridlog.Attrs{}))(t)
 	check(t, files.Purge(ctx, "/acme/f", gridlog.If{}))
