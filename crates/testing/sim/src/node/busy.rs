@@ -66,9 +66,10 @@ impl Process {
 
     /// Sends what the last round made, and begins another if there is anything to do.
     pub(super) fn busy_round(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
-        if let Some(&Starvation { period, percent }) = env.service().starved.get(&self.me()) {
-            // Machines do not stall in step.
-            let own_time = env.now.0 + u64::from(self.me().0) * 61_803;
+        if let Some(&Starvation { period, percent, stagger }) =
+            env.service().starved.get(&self.me())
+        {
+            let own_time = env.now.0 + u64::from(self.me().0) * stagger.as_micros() as u64;
             let into_period = Duration::from_micros(own_time % period.as_micros() as u64);
             let withheld = (period * (100 - percent) / 100).saturating_sub(into_period);
             self.busy.until = self.busy.until.max(env.now + withheld);

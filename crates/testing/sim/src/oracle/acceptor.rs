@@ -23,6 +23,8 @@ pub struct AcceptorAudit {
     /// The copies on the disk that do not count as this acceptor's own votes yet. Each counts once
     /// the acceptor is a voter in its ballot, or acknowledges it.
     uncounted: BTreeSet<(Slot, Ballot)>,
+    /// The slots of the votes that this run found on its disk, and has neither sent nor replaced.
+    untouched: BTreeSet<Slot>,
     /// By this run.
     highest_vote_sent: Slot,
     /// Whether any run has started from an old disk.
@@ -53,6 +55,7 @@ impl AcceptorAudit {
             unsynced,
             copies,
             uncounted,
+            untouched: BTreeSet::new(),
             highest_vote_sent,
             voter_in: None,
             was_rolled_back: false,
@@ -107,8 +110,14 @@ impl AcceptorAudit {
         }
         let was_rolled_back = self.was_rolled_back || is_old;
         uncounted.retain(|(slot, ballot)| now.votes.get(slot) == Some(ballot));
-        *self =
-            AcceptorAudit { synced: now, uncounted, was_rolled_back, ..AcceptorAudit::new(node) };
+        let untouched = now.votes.keys().copied().collect();
+        *self = AcceptorAudit {
+            synced: now,
+            uncounted,
+            untouched,
+            was_rolled_back,
+            ..AcceptorAudit::new(node)
+        };
         Ok(())
     }
 
@@ -121,6 +130,7 @@ impl AcceptorAudit {
 
     pub fn on_write(&mut self, ticket: Ticket, records: &[Record], log: &mut Log) -> Verdict {
         for record in records {
+            self.check_takes_nothing_back(record)?;
             match record {
                 Record::Vote(vote) => log.on_proposed(vote)?,
                 Record::Progress(progress) => log.on_progress(*progress)?,
@@ -129,6 +139,24 @@ impl AcceptorAudit {
             }
             self.unsynced.push_back((ticket, record.clone()));
         }
+        Ok(())
+    }
+
+    /// A run may delete a vote, or put an earlier one in its place, only if an earlier run cast it,
+    /// and only before it acts as a voter.
+    fn check_takes_nothing_back(&mut self, record: &Record) -> Verdict {
+        let change = |record: &Record| match *record {
+            Record::Vote(Vote { slot, ballot, .. }) => Some((slot, Some(ballot))),
+            Record::Retract(slot) => Some((slot, None)),
+            _ => None,
+        };
+        let Some((slot, after)) = change(record) else { return Ok(()) };
+        let mut pending = self.unsynced.iter().filter_map(|(_, it)| change(it));
+        let synced = self.synced.votes.get(&slot).copied();
+        let before = pending.rfind(|it| it.0 == slot).map_or(synced, |it| it.1);
+        let is_rejoining = self.untouched.remove(&slot) && self.voter_in.is_none();
+        let node = self.node;
+        require!(Durability, after >= before || is_rejoining, "node {node} took back slot {slot}");
         Ok(())
     }
 
@@ -249,6 +277,7 @@ impl AcceptorAudit {
         let node = self.node;
         let is_synced = self.synced.covers(slot, ballot) && self.synced.promised >= ballot;
         require!(Durability, is_synced, "node {node} voted in slot {slot} before its sync");
+        self.untouched.remove(&slot);
         if self.uncounted.remove(&(slot, ballot)) {
             log.on_voted(node, slot, ballot)?;
         }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use gridlog_protocol::{LogFormat, Membership, Tag};
+use gridlog_protocol::membership::Flag;
+use gridlog_protocol::{LogFormat, Membership, Role, Tag};
 
 use super::{Log, Verdict, kind_of_repair, require};
 
@@ -46,6 +47,7 @@ impl Changes {
                 "nobody asked for epoch {epoch}, and it is no repair that the healer may make"
             );
             require!(DefiniteRefusal, is_allowed, "epoch {epoch} was refused, but made");
+            check_notes(before, made)?;
             require!(Agreement, made.log == log.id(), "epoch {} names {:?}", made.epoch, made.log);
         }
         Ok(())
@@ -68,4 +70,20 @@ fn asks_for(asked: &Membership, made: &Membership) -> bool {
         filled
     };
     asked.epoch == made.epoch && filled_in() == *made
+}
+
+/// What the leader notes in a membership of its own accord: flags, and where a shrunk column may grow.
+fn check_notes(before: &Membership, made: &Membership) -> Verdict {
+    let epoch = made.epoch;
+    for &(flag, node) in made.flags.iter().filter(|it| !before.flags.contains(it)) {
+        // No simulated replica diverges.
+        let is_added = flag == Flag::Unstarted && !before.has_role(node, Role::Replica);
+        require!(Agreement, is_added, "epoch {epoch} wrongly calls node {node} {flag}");
+    }
+    if before.is_shrunk() && made.is_shrunk() && before.nodes == made.nodes {
+        let is_kept = made.healing.unseated == before.healing.unseated;
+        let has_moved = made.grid.columns != before.grid.columns;
+        require!(Durability, is_kept || has_moved, "epoch {epoch} moves an empty seat unprompted");
+    }
+    Ok(())
 }

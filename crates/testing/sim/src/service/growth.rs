@@ -34,7 +34,8 @@ const NODES_PER_FAILURE: usize = 50;
 const COUNTING_IDLE: Duration = Duration::from_secs(10);
 /// The load goes on for this long after the count. A request that is then unanswered has failed.
 const LAST_ANSWERS: Duration = Duration::from_millis(500);
-const STARVED: Starvation = Starvation { period: Duration::from_millis(50), percent: 5 };
+const STARVED: Starvation =
+    Starvation { period: Duration::from_millis(50), percent: 5, stagger: Duration::ZERO };
 
 /// A cluster, and its load.
 #[derive(Clone, Copy, Debug, clap::Args)]

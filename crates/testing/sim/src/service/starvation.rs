@@ -29,6 +29,8 @@ const LONGEST_P99: Duration = Duration::from_millis(300);
 pub struct Starvation {
     pub period: Duration,
     pub percent: u32,
+    /// A node's periods begin this much earlier for each step of its id.
+    pub stagger: Duration,
 }
 
 /// Two sidecars, a replica, an acceptor and the busiest proxy leader are starved for good. From 2 s
@@ -65,7 +67,7 @@ fn judge(
     let victims = choose(&mut trial);
     let percent = pick(&mut trial.rng, [10, 20, 36]);
     let period = Duration::from_millis(pick(&mut trial.rng, [20, 50, 100, 200, 400]));
-    let starvation = Starvation { period, percent };
+    let starvation = Starvation { period, percent, stagger: Duration::from_micros(61_803) };
     trial.trace(format!("{victims:?} get {starvation:?}"));
     trial.service().starved = victims.into_iter().map(|node| (node, starvation)).collect();
     trial.run(grace)?;
