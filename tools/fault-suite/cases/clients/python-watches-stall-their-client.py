@@ -2,7 +2,7 @@
 
 One AsyncClient opens watches, 50 at a time, on directories of one volume in which nothing happens. The gateway allows
 8,192. A task of the same client does a `stat` five times a second. The case demands that every watch opens, and that
-no `stat` fails or takes over a second, up to 15 s after the last. It opens 1,500 unless WATCHES is set, and the
+no `stat` fails or takes over a second, up to 15 s after the last. It opens 3,000 unless WATCHES is set, and the
 control 300.
 """
 
@@ -14,7 +14,7 @@ from harness.case import CONTROL, main, now, say
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.languages import gridlog
 
-WATCHES = 300 if CONTROL else int(os.environ.get("WATCHES", 1500))
+WATCHES = 300 if CONTROL else int(os.environ.get("WATCHES", 3000))
 
 
 async def run(address, gateway):

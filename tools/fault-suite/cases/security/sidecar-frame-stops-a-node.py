@@ -56,6 +56,7 @@ def scenario():
         node = members.names[stolen]
         links = [wire.Line(nodes[name]["address"], certs, stolen, node, it) for name, it in callees.items()]
         for link in links:
+            link.send(wire.introduction(members, certs, "admin", stolen))
             link.send(frame)
         time.sleep(1)
         cluster.run("certs", "revoke", stolen)
