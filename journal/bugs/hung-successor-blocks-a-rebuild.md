@@ -11,4 +11,5 @@ A plain time limit was rejected, since a large shard may take longer than any. A
 
 **Test.** `a_successor_that_takes_long_holds_up_no_rebuild_that_trimming_needs`, and the fault case `stalled-successor-is-kept`.
 
-**Cost.** A shard's last replica may feed two successors.
+**Cost.** A shard's last replica may feed two successors. `a_shard_is_copied_to_one_successor_at_a_time` had forbidden that for twice `--rebuild-after`.
+It now pins the call at which the second begins, and forbids it wholly while the log can be trimmed.

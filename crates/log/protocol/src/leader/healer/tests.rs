@@ -242,7 +242,15 @@ fn a_successor_that_dies_as_the_last_spare_leaves_once_the_old_replica_serves() 
 fn a_shard_is_copied_to_one_successor_at_a_time() {
     let mut rig = Rig::new();
     rig.stop("xr0 yr0");
-    assert_eq!(rig.heal(2 * REBUILD), "rebuilding xr0 on xb0");
+    assert_eq!(rig.heal(ABSENCE + REBUILD - 1), "rebuilding xr0 on xb0");
+    assert_eq!(rig.heal(1), "rebuilding yr0 on yb0", "trimming waits no longer for a slow copy");
+
+    // With a fourth replica, trimming goes on, and the first copy may take any time.
+    let mut rig = Rig::new();
+    rig.now.nodes.insert(NodeId(100), member("w", "r0"));
+    rig.start("wr0");
+    rig.stop("xr0 yr0");
+    assert_eq!(rig.heal(4 * REBUILD), "rebuilding xr0 on xb0");
 }
 
 /// Vetting refuses to remove the old replica, since all the shard's copies would be in one zone.
