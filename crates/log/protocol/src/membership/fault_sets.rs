@@ -11,7 +11,7 @@ use std::net::Ipv6Addr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Member, Membership, NodeId};
+use crate::{Member, Membership, NodeId, Role};
 
 /// A kind of thing that may be lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
@@ -50,6 +50,8 @@ pub struct FaultSets {
     of_node: BTreeMap<NodeId, Vec<usize>>,
     unzoned: BTreeSet<NodeId>,
     servers: BTreeSet<NodeId>,
+    /// The acceptors and replicas.
+    stores: BTreeSet<NodeId>,
 }
 
 /// What all the spellings of one host have in common.
@@ -111,7 +113,8 @@ impl Membership {
         for (index, set) in sets.iter().enumerate() {
             set.nodes.iter().for_each(|&node| of_node.entry(node).or_default().push(index));
         }
-        FaultSets { sets, of_node, unzoned, servers }
+        let stores = self.with_role(Role::Acceptor).chain(self.with_role(Role::Replica)).collect();
+        FaultSets { sets, of_node, unzoned, servers, stores }
     }
 }
 
@@ -168,11 +171,10 @@ impl FaultSets {
     /// Whether `spare` may be the third of a shrunk `column`, which has left the place of `unseated`.
     ///
     /// A second seat in one place is a write quorum. The unseated acceptor may have moved, so that it is
-    /// there now proves nothing. So no host gets a second seat, and a zone only if the cluster has no third.
+    /// there now proves nothing. So no host gets a second seat, and a zone only if no third holds data.
     pub fn may_grow(&self, spare: NodeId, unseated: NodeId, column: &[NodeId]) -> bool {
-        let has_server =
-            |set: &&FaultSet| self.servers.iter().any(|&it| self.is_surely_in(set, it));
-        let zones = self.of_kind(Domain::Zone).filter(has_server).count();
+        let has_data = |set: &&FaultSet| self.stores.iter().any(|&it| self.is_surely_in(set, it));
+        let zones = self.of_kind(Domain::Zone).filter(has_data).count();
         let may_be_shared = |set: &FaultSet| {
             self.is_whole_cluster(set) || set.domain == Domain::Zone && zones <= column.len()
         };

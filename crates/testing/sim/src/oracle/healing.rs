@@ -29,7 +29,8 @@ fn of_grid(before: &Membership, made: &Membership) -> Option<&'static str> {
         let mut columns = before.grid.columns.iter().zip(&made.grid.columns);
         columns.any(|(old, new)| crowding(new) > crowding(old))
     };
-    let has_three_zones = count(zone, made.nodes.keys().copied(), made) >= 3;
+    let stores = made.with_role(Role::Acceptor).chain(made.with_role(Role::Replica));
+    let has_three_zones = count(zone, stores, made) >= 3;
     let returns_or_spreads = |((old, new), unseated): ((&Vec<_>, &Vec<_>), &NodeId)| {
         let added = zone(new[2], made);
         old.iter().all(|&it| zone(it, made) != added)
