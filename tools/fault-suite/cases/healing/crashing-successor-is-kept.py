@@ -19,7 +19,11 @@ BAD_DISK = r"""
 #include <unistd.h>
 static int sync_or_fail(long call, int fd) {
     struct stat file;
-    if (!access(getenv("BAD"), F_OK) && !fstat(fd, &file) && file.st_size > 256 << 10) { sleep(3); errno = EIO; return -1; }
+    if (!access(getenv("BAD"), F_OK) && !fstat(fd, &file) && file.st_size > 256 << 10) {
+        sleep(3);
+        errno = EIO;
+        return -1;
+    }
     return syscall(call, fd);
 }
 int fdatasync(int fd) { return sync_or_fail(SYS_fdatasync, fd); }
