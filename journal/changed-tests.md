@@ -41,3 +41,26 @@ It found no test that hides a loss of data.
 | `check_knows_of_trash` | It allows a stale flag in every test | **To do:** allow that only after an upgrade or an uneven restore |
 | The healer's test of a successor that dies | It covers only the last spare. A fault that ends every successor now uses up a spare every five minutes | [The attempts are bounded](bugs/dying-successors-use-up-the-spares.md), with a test. The planted bug `healer-drops-a-dead-successor` says what it now does |
 | The Go test of collectors | No test shows that only an administrator may force a stop, though the code demands it | It now demands that a collector's forced stop is denied |
+
+## Changes up to `fd8e8b21`
+
+Two more reviews read those after `8d517226`, without running them. The second read what we did about the first.
+
+| Test | What they found | What we did |
+| --- | --- | --- |
+| `python-watches-stall-their-client` | Its load had been halved | It has 3,000 watches again, and is open. A variant of 1,500 must pass |
+| The oracle of acceptors | It let any vote be retracted or lowered | Only a vote of an earlier run may be, before this run acts as a voter. A chosen vote that is wrongly retracted shows only once the acceptor votes again |
+| The oracle of changes | It accepted any flags, and any `unseated` | It judges new flags, and `unseated` while nodes and columns stay. **To do:** a flag that ends early, and `unseated` in other changes |
+| The simulator's slow proxies | They no longer stalled in step | They do again |
+| `sidecar-frame-stops-a-node` | Servers probably dropped its frames early, for want of an introduction | It runs with and without one. It does not check that the introduction is accepted |
+| `starved-machines-stop-the-peak` | It had been closed on a simulation that was eased after it failed | The bug is open again |
+| `reader-on-a-thin-link-stops` | The gate never ran `LONG=1` | It does |
+| `restarted-acceptor-passes-its-memory-bound` | It may now pass or fail, so nothing guards its partial fix | **To do** |
+| The unit test of the pool for results | It no longer pins the pool of a half-full shard | **To do** |
+| The replica's test of a shard that is 91% full | It subtracts a partition's overhead, and so would miss a growth of that | Kept |
+| `a_shard_is_copied_to_one_successor_at_a_time` | Laxer on purpose, while trimming waits. It would miss a third successor | Kept |
+| The oracle of healing | Laxer: it counts only the zones that hold data, [as the healer does](bugs/third-zone-stops-growth.md) | Kept |
+| `dispute-blocks-a-salvage`, and the searched lease in `calls.json` | The first gives `--replicas`, as the manual demands. The second allows more renewals, and now checks releases | Kept |
+| Five cases that became `busy` | The same limits, on cores of their own | Kept |
+
+`undecided-change-has-old-addresses` now gives `--force`, since the guard rightly refuses a move that puts both proxies on one host. The move and the verdict are the same. No review has read that change.

@@ -10,3 +10,6 @@
 The simulator's oracle counts in the same way.
 
 **Test.** The fault case of this name.
+
+**Cost.** A review found one narrow way to a write quorum in one zone. The grid has shrunk, the third zone has no replica, and an operator moves its only acceptor to another zone.
+By our reading, the guard judges that move as if the grid had grown, and so demands `--force`. We did not run that.

@@ -32,7 +32,7 @@ def scenario():
         cluster.start_all(env=lambda name: disks.env if name in acceptors else None)
         cluster.run("mkdir", "/v")
         disks.take(0 if CONTROL else 1500)
-        move = cluster.spawn("member", "move", "proxy-0", "--address", TARGET)
+        move = cluster.spawn("member", "move", "proxy-0", "--address", TARGET, "--force")  # It joins proxy-1.
         if CONTROL:
             need(move.wait(60) == 0, "the move failed")
         else:

@@ -3,6 +3,7 @@
 Each node of a role gets one frame of about 12 MB, and the key is revoked a second later. FRAME says what is in it:
 `batches` is half a million batches of one record, `pings` are for a proxy leader, `watermarks` for an acceptor,
 `read` is one read whose queries all name other unbatchers, and `batch` is one batch whose commands do.
+With INTRODUCED=1 an administrator has called that sidecar, so that the servers admit its requests.
 CONTROL=1 sends 1,000 bytes.
 """
 
@@ -56,7 +57,8 @@ def scenario():
         node = members.names[stolen]
         links = [wire.Line(nodes[name]["address"], certs, stolen, node, it) for name, it in callees.items()]
         for link in links:
-            link.send(wire.introduction(members, certs, "admin", stolen))
+            if os.environ.get("INTRODUCED") == "1":
+                link.send(wire.introduction(members, certs, "admin", stolen))
             link.send(frame)
         time.sleep(1)
         cluster.run("certs", "revoke", stolen)
