@@ -1,6 +1,6 @@
 # What format 5 and its fixes cost
 
-**A write takes about half a millisecond longer at a moderate load. The highest rate that holds, and the CPU for each operation, did not change.**
+**A write takes about half a millisecond longer at a moderate load, and the CPU for each operation is within a few percent. The highest rate that holds has [probably fallen](#with-the-fixes-up-to-a72fabe9).**
 The likely cause is that a vote now waits for [a second sync](bugs/damaged-last-commit-passes-for-torn.md). We timed the fixes together, so that is not shown here.
 Slower disks pay more: that page has a lone write going from about 10 to 18 ms with syncs of 5 ms.
 
@@ -22,3 +22,19 @@ Fixes after `2f642b7d` are not in these figures.
 
 Both trials that did not hold were in the noisy pair, in which 0.2.0 held. So the second sync may leave less room on a slow disk.
 Three runs cannot settle that.
+
+## With the fixes up to `a72fabe9`
+
+These include the servers' checks of what a sidecar sends. The method is the same, with 4 million files and trials of 5 s. No run had a refusal or a wrong answer.
+The host was noisy during the second run with the fixes.
+
+| Load | Figure | 0.2.0 | With the fixes |
+| --- | --- | --- | --- |
+| The mix at 1.0 million a second | Write p50, ms | 4.89, 5.04, 5.07 | 5.25, 5.48, 5.67 |
+| The mix at 2.4 million | Write p50, ms | 7.58, 8.39, 10.40 | 10.74, 10.51, 10.39 |
+| | Write p99, ms | 13.8, 18.9, 23.7 (does not hold) | 24.2, 22.3, 20.3 (none holds) |
+| | CPU for each operation, µs | 9.14, 9.12, 8.91 | 9.46, 9.17, 9.04 |
+| 2,300 frontends at 300,000, through six sidecars with TLS | Write p50, ms | 6.05, 6.53, 6.38 | 6.80, 18.21 (does not hold), 7.35 |
+| | CPU for each operation, µs | 64.6, 67.1, 65.3 | 67.9, 57.6, 67.4 |
+
+**2.4 million a second held in two runs of three for 0.2.0, and in none with these fixes.** We have not traced that to a fix.

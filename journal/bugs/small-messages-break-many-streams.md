@@ -1,0 +1,9 @@
+# small-messages-break-many-streams
+
+**Found by** an independent test of the fix of [small-messages-break-a-shared-stream](small-messages-break-a-shared-stream.md).
+
+**How it showed.** 128 streams on one connection, each with one call in a message, got `too_many_data_frames`. So did 32, in one run of three.
+
+**Cause.** The HTTP/2 library has one budget of small frames for a connection, and each stream brings its own window of them.
+
+**Open.** The fault case of this name shows it.
