@@ -10,7 +10,7 @@ This bug is narrowed, and stays open.
 
 **Fix, in part.** If even the newest entry has expired, a list walks nothing. Otherwise it reports each skipped note as work, so the read budget ends its tenant's turn after one long list.
 
-**What remains.** One list of a trash with both live and expired entries still passes all the expired ones, which took the tester 0.1 s for each million.
+**What remains.** One list of a trash with both live and expired entries still passes all the expired ones, which took 0.1 s for each million.
 Ending a page early would bound that. But clients of 0.2.0 go on from a page's last entry, and cannot continue after an empty page.
 
 **Tests.** `a_list_is_charged_for_the_expired_entries_that_it_passes`, `a_list_of_a_trash_that_has_wholly_expired_passes_no_entry` and the fault case `lists-of-expired-trash`.

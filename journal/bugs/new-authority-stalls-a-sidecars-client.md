@@ -6,4 +6,4 @@
 
 **Cause.** Its open connection still had the old certificate, whose [introduction](../introducing-a-sidecars-clients.md) the servers no longer took. That is right, since the old key may have been stolen.
 
-**Fix.** The manual gives the order: sidecars' hosts first. The tester's control took that order, and no call was slow. Having every client connect again at each renewal would not have helped those of release 0.2.0.
+**Fix.** The manual gives the order: sidecars' hosts first. The test's control took that order, and no call was slow. Having every client connect again at each renewal would not have helped those of release 0.2.0.
