@@ -1,5 +1,5 @@
 """`gridlog kv put` runs 50 times. "`gridlog` commands close their own sessions" (docs/client.md), so none may stay
-open.
+open. Sessions last a day here, except the unused one that a resend opens, which that page lets last 15 s.
 
 The control runs `gridlog stream retain` in a cluster of streams.
 """
@@ -8,7 +8,7 @@ import re
 import time
 import urllib.request
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, main, within
 from harness.cluster import ONE_OF_EACH, Launched
 
 
@@ -20,11 +20,12 @@ def scenario():
             page = urllib.request.urlopen(f"http://{cluster.members['replica-0-0']['http']}/metrics").read().decode()
             return int(float(re.search(r"(?m)^gridlog_replica_sessions\b\S* (\S+)", page)[1]))
 
-        before = open_sessions()
+        cluster.run("settings", "set", "session-ttl", "24h")
         for number in range(50):
             cluster.run(*(["stream", "retain", "a", "--max-bytes"] if CONTROL else ["kv", "put", "a"]), number)
-        left = open_sessions() - before
-    return left > 0, f"{left} more sessions are open"
+        within(60, lambda: open_sessions() == 0)
+        left = open_sessions()
+    return left > 0, f"{left} sessions are open"
 
 
 main(scenario)
