@@ -2,6 +2,7 @@
 
 mod anchors;
 mod imports;
+mod leases;
 mod outcomes;
 mod pages;
 mod routes;

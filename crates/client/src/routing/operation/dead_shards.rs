@@ -32,6 +32,7 @@ impl Operation {
         let leaves_homes = |route| destination::leaves_homes(route, &op_of(&self.command).route());
         is_enabled
             && match (self.tasks.front(), &self.progress) {
+                (Some(&Task::FindLease { is_tentative, .. }), _) => is_tentative,
                 // The home partition may be on the dead shard too.
                 (Some(task), _) => has_rechecked && matches!(task, Task::AskRoutes { .. }),
                 (None, Progress::Page(_)) => !is_page_narrow || !has_rechecked,

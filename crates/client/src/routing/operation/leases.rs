@@ -3,6 +3,8 @@
 //! It asks the volume's holders for the file, as of one position, so that no rename or transfer can
 //! hide it. The home partition's part says who the holders were there, and to which volumes leases have
 //! left. Those are searched in the same way. The write is then sent to the new path.
+//!
+//! Only `lease_lost` needs every answer. So a search that meets a dead shard gives way to the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -41,7 +43,25 @@ impl Operation {
     }
 
     fn search(&mut self, volume: String) {
-        self.tasks.push_back(Task::FindLease { asked: [partition_of(&volume)].into(), volume });
+        self.search_tentatively([partition_of(&volume)].into(), volume);
+    }
+
+    /// Queues a search before those that wait for a dead shard.
+    fn search_tentatively(&mut self, asked: Participants, volume: String) {
+        let waits = |task: &Task| matches!(task, Task::FindLease { is_tentative: false, .. });
+        let at = self.tasks.iter().position(waits).unwrap_or(self.tasks.len());
+        self.tasks.insert(at, Task::FindLease { volume, asked, is_tentative: true });
+    }
+
+    /// Puts a search that needs a dead shard last. A live holder may have the file, so each is first
+    /// asked alone. That can miss a file that is moving, and so does not replace the search.
+    pub(super) fn postpone_search(&mut self, volume: String, asked: Participants) {
+        if asked[0] == partition_of(&volume) {
+            for &holder in &asked[1..] {
+                self.search_tentatively([holder].into(), volume.clone());
+            }
+            self.tasks.push_back(Task::FindLease { volume, asked, is_tentative: false });
+        }
     }
 
     pub(super) fn ask_for_lease(&mut self, path: &str, partitions: Participants) -> Call<'_> {
@@ -69,7 +89,7 @@ impl Operation {
             }
         }
         if needed.iter().any(|holder| !asked.contains(holder)) {
-            return self.tasks.push_front(Task::FindLease { volume, asked: needed });
+            self.tasks.push_front(Task::FindLease { volume, asked: needed, is_tentative: true });
         }
         for Departure { volume, at } in elsewhere {
             if self.lease_search.arrivals.get(&volume) < Some(&at) {

@@ -217,12 +217,17 @@ impl Operation {
         if let Progress::Usage(asked) = &self.progress {
             return self.on_usage(cache, &asked.clone(), outcome.as_deref().ok());
         }
-        if outcome == Err(Failure::Unavailable) && self.is_tentative() {
+        let is_search = matches!(self.tasks.front(), Some(Task::FindLease { .. }));
+        if outcome == Err(Failure::Unavailable) && self.is_tentative() && !is_search {
             return self.on_dead_shard();
         }
         match (self.tasks.pop_front(), outcome) {
             (None, Ok(result)) => self.on_result(cache, result),
             (Some(task), Ok(result)) => self.on_task_result(cache, task, &result),
+            (
+                Some(Task::FindLease { volume, asked, is_tentative: true }),
+                Err(Failure::Unavailable),
+            ) => self.postpone_search(volume, asked),
             // A count and a split are writes, but nobody can tell whether they ran.
             (task, Err(failure))
                 if !failure.is_definite() && (task.is_some() || op_of(&self.command).is_read()) =>

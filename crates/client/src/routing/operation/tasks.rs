@@ -45,6 +45,7 @@ pub enum Task {
     FindLease {
         volume: String,
         asked: Participants,
+        is_tentative: bool,
     },
     /// Finds, in the routes that were just fetched, the directories that must be split.
     PlanSplits,
@@ -177,7 +178,7 @@ impl Operation {
                 let extra_bytes = cache.extra_bytes_to_ask(partition_of(path));
                 (Op::Routes { path, after: after.as_deref(), extra_bytes }, None)
             }
-            Task::FindLease { volume, asked } => {
+            Task::FindLease { volume, asked, .. } => {
                 return self.ask_for_lease(&format!("/{volume}"), asked.clone());
             }
             Task::AskHolders(path) => (Op::Holders { path }, None),
@@ -199,7 +200,9 @@ impl Operation {
     pub(super) fn on_task_result(&mut self, cache: &RouteCache, task: Task, result: &[u8]) {
         match (task, decode_reply(result)) {
             (Task::AskRoutes { path, .. }, Ok(reply)) => self.on_routes(cache, &path, reply),
-            (Task::FindLease { volume, asked }, _) => self.on_lease_parts(volume, &asked, result),
+            (Task::FindLease { volume, asked, .. }, _) => {
+                self.on_lease_parts(volume, &asked, result)
+            }
             (Task::AskHolders(_), Ok(Reply::Ok(Answer::Holders(all)))) => self.add_holders(&all),
             // An exchange or a transaction may move files beside the directory that needs the split.
             (Task::Split { .. }, Ok(Reply::Ok(_) | Reply::Err(Error::NotADirectory))) => {}
