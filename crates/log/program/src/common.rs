@@ -54,13 +54,18 @@ impl ConfigPath {
 
     pub fn load(&self) -> anyhow::Result<Config> {
         static WARNED: std::sync::Once = std::sync::Once::new();
-        let mut config = Config::load(self.path())?;
+        let config = Config::load(self.path())?;
         WARNED.call_once(|| {
             config
                 .slips()
                 .iter()
                 .for_each(|it| remark!("warning: {}: {it}", self.path().display()));
         });
+        self.with_holder(config)
+    }
+
+    /// Makes `config` show the certificate that `--as` names.
+    pub fn with_holder(&self, mut config: Config) -> anyhow::Result<Config> {
         match (&mut config.tls, &self.holder) {
             (Some(tls), Some(holder)) => tls.client = Some(holder.clone()),
             (None, Some(_)) => bail!("--as names a certificate, and this cluster does not use TLS"),

@@ -59,7 +59,7 @@ impl<C: Commands> Command<C> {
         gridlog_cluster::exit_with_launcher();
         let machines = &program.machines;
         match self {
-            Command::Up(args) => up::run(args, machines),
+            Command::Up(args) => up::run(args, config, machines),
             Command::Init(args) => init::run(args, machines),
             Command::Certs(args) => certs::run(args, config),
             Command::Format(args) => node::format(args, config),

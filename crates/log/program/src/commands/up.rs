@@ -10,7 +10,9 @@ use gridlog_log_client::admin::health::Health;
 use gridlog_log_client::{Cluster, admin};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::common::{DEFAULT_DIR, EXIT_REMOVED, announce_page, block_on, interrupted, remark, say};
+use crate::common::{
+    ConfigPath, DEFAULT_DIR, EXIT_REMOVED, announce_page, block_on, interrupted, remark, say,
+};
 use crate::machines::Machines;
 use crate::naming;
 
@@ -49,7 +51,7 @@ pub struct Args {
     layout: Layout,
 }
 
-pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
+pub fn run(mut args: Args, caller: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
     (args.layout.zones, args.layout.spares) = (args.zones, args.spares.or(args.zones.map(|_| 1)));
     let machine = machines.find(args.layout.machine.unwrap_or(machines.default_id()))?.id();
     if args.base_port.is_some_and(|port| port >= FIRST_EPHEMERAL_PORT) {
@@ -66,7 +68,11 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
             LocalCluster::open_with(program, &args.dir, &args.layout, args.base_port, choose)?;
         local.keep_resume_records();
         machines.find(local.config().machine)?;
-        let cluster = Cluster::new(local.config())?;
+        // `GRIDLOG_AS` may have been set for another cluster.
+        let cluster = match local.config().tls {
+            Some(_) => Cluster::new(&caller.with_holder(local.config().clone())?)?,
+            None => Cluster::new(local.config())?,
+        };
         cluster.directory().learn(local.membership().clone());
         let (nodes, config) = (local.names().len(), local.config_path());
         ensure!(
