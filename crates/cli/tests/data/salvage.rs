@@ -104,12 +104,14 @@ async fn a_replica_that_was_outvoted_is_left_out_only_by_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_replica_that_was_outvoted_is_copied_once_its_peers_are_left_out() {
+async fn a_replica_that_was_outvoted_is_copied_only_if_the_operator_trusts_it() {
     let mut site = with_one_replica_behind().await;
     let folder = site.nodes.data_dir(AHEAD).join("replica");
     fs::rename(folder.join("sound"), folder.join("outvoted-1")).unwrap();
     start_and_load(&mut site, &[AHEAD]).await;
-    site.run(&format!("{LENIENT_BACKUP} --without {BEHIND}"));
+    let alone = format!("{LENIENT_BACKUP} --without {BEHIND}");
+    site.refuses(&alone, "--trust");
+    site.run(&format!("{alone} --trust {AHEAD}"));
     let new = Site::restored(site.command("restore --from saved"), "--replicas 1 --lanes 1").await;
     new.files.stat("/bulk/late").await.unwrap();
 }

@@ -200,6 +200,11 @@ pub enum Error {
     )]
     NoCommonSlot,
     #[error(
+        "no running replica has shard {shard} of log {log}; start one. If all are lost for good, give \
+         up that shard's volumes with --uneven --allow-dropped, and {names} in --without"
+    )]
+    LostShard { shard: ShardId, log: LogId, names: String },
+    #[error(
         "some replicas cannot be copied, and may have writes that the others lack: {faults}. Start \
          or mend them. If replicas have been added or replaced since these last ran, give the address \
          of each that runs with --replicas. Otherwise do without what they hold by giving --without {names}"

@@ -82,6 +82,11 @@ pub struct Uneven {
     pub(crate) owners: ShardMap,
 }
 
+impl Uneven {
+    /// The end of a shard of which the backup has nothing.
+    pub const LOST: Slot = Slot(0);
+}
+
 /// One shard's checkpoint files, and the journal that brings them to the backup's slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ShardCopy {

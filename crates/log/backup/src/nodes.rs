@@ -22,7 +22,7 @@ const UNFINISHED_FILE: &str = "unfinished";
 /// Makes a folder `dir/NAME` for each of `members`, which are nodes in `config`. That must be the
 /// configuration of a new cluster that runs `S`, to which [`Manifest::bequeath`] has been applied.
 ///
-/// Nothing is written unless `S` can restore the backup, every part of it has been verified,
+/// No node's folder is written unless `S` can restore the backup, every part of it has been verified,
 /// none of the acceptors is known to have run before, and `grounds` hold.
 pub async fn restore<S: StateMachine>(
     place: &Place,
@@ -60,14 +60,19 @@ pub async fn restore<S: StateMachine>(
     // The backup is read once to check it, and again if there are replicas to restore.
     let passes = if targets.is_empty() { 1 } else { 2 };
     progress.set_length(passes * manifest.size_bytes());
-    verify(place, manifest, progress).await?;
 
+    // The folder is marked before any slow work, or a launcher would start an empty cluster in it.
+    let is_new = !dir.exists();
     let _lock = lock.map_or_else(|| Lock::on(dir), Ok)?;
     check_all_vacant()?;
     // The name must be kept once it may be in a record.
     let disposable = if earlier.is_some() { &scratch } else { &work };
     discard(disposable)?;
     RealFs::new(&work)?.replace_file(UNFINISHED_FILE, name.as_bytes())?;
+    verify(place, manifest, progress).await.inspect_err(|_| {
+        _ = discard(disposable);
+        _ = is_new.then(|| fs::remove_dir(dir));
+    })?;
     let mut replayed = Replayed::default();
     if !targets.is_empty() {
         let made =

@@ -15,7 +15,8 @@ use gridlog_execution::{GlobalState, Snapshot};
 pub use gridlog_protocol::uneven::Disputed;
 use gridlog_protocol::uneven::{Comparison, Repairs};
 use gridlog_protocol::{
-    MachineId, MachineMismatch, Membership, NodeId, Position, ShardId, ShardMap, Slot, StateMachine,
+    MachineId, MachineMismatch, Membership, NodeId, PartitionId, Position, ShardId, ShardMap, Slot,
+    StateMachine,
 };
 use gridlog_replica::{Recipients, Setup, SourceShard, Tuning};
 use gridlog_storage::checkpoint::{SNAPSHOT_FORMAT, SNAPSHOT_FORMAT_2, claim_for};
@@ -27,7 +28,7 @@ use crate::lazy_sync::{LazyFs, Syncer};
 use crate::manifest::ShardCopy;
 use crate::place::Part;
 use crate::replay_check::ReplayCheck;
-use crate::{Error, Manifest, Place, format_2, release_0_1};
+use crate::{Error, Manifest, Place, Uneven, format_2, release_0_1};
 
 const PARTS_AT_ONCE: usize = 8;
 /// Each lane has a copy of the session table.
@@ -218,6 +219,8 @@ impl Replay<'_> {
                 format!("is of generation {}, and its cluster.toml is not", global.generation());
             return Err(incoherent(place, fault));
         }
+        let repaired = lost_partitions(manifest).map(|id| reconciled(Snapshot::empty(id, &global)));
+        recipients.give(repaired.filter(|it| !it.is_blank()))?;
         let last_position = manifest.uneven.is_none().then(|| global.last_position());
         recipients.finish(global, manifest.slot)?;
         let disputed = repairs.map(Repairs::into_report).unwrap_or_default();
@@ -243,6 +246,14 @@ impl Replay<'_> {
         }
         Ok(Some(comparison.finish(self.old.generation().last_position())))
     }
+}
+
+/// The partitions of the shards that a salvage gave up. A repair may fill one from the others' claims.
+fn lost_partitions(manifest: &Manifest) -> impl Iterator<Item = PartitionId> {
+    manifest.uneven.iter().flat_map(|Uneven { owners, .. }| {
+        let is_lost = |&id: &PartitionId| manifest.end_of(owners.shard_of(id)) == Uneven::LOST;
+        (0..=u16::MAX).map(PartitionId).filter(is_lost)
+    })
 }
 
 async fn load<S: StateMachine, F: Fs>(
@@ -319,7 +330,8 @@ fn check_whole(
     reached: Slot,
 ) -> Result<(), Error> {
     let is_absent = |&shard: &ShardId| manifest.shards.iter().all(|copy| copy.shard != shard);
-    if let Some(shard) = owners.shards().find(is_absent) {
+    let is_kept = |&shard: &ShardId| manifest.end_of(shard) != Uneven::LOST;
+    if let Some(shard) = owners.shards().filter(is_kept).find(is_absent) {
         return Err(incoherent(place, format!("lacks shard {shard}")));
     }
     if reached != manifest.end_of(shard) {

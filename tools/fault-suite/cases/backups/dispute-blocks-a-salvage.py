@@ -1,6 +1,6 @@
 """A backup from replicas must take the operator's side of a dispute, since `member remove` needs the acceptors.
 
-A shard's two replicas differ, and the acceptors are lost. The operator does without the wrong replica.
+A shard's two replicas differ, and the acceptors are lost. The operator trusts one, and does without the other.
 
 CONTROL=1 leaves out the dispute.
 """
@@ -27,7 +27,16 @@ def scenario():
         cluster.kill(*cluster.named("acceptor"), WRONG)
         running = cluster.members[RIGHT]["address"]
         is_saved, said = cluster.outcome(
-            "backup", "--from-replicas", "--replicas", running, "--without", WRONG, "--to", site.path("b", "last")
+            "backup",
+            "--from-replicas",
+            "--replicas",
+            running,
+            "--without",
+            WRONG,
+            "--trust",
+            RIGHT,
+            "--to",
+            site.path("b", "last"),
         )
         return not is_saved, short(said)
 

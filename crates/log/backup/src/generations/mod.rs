@@ -45,6 +45,10 @@ use crate::{Error, Manifest, Place};
 /// leads nowhere, so a restore by any release asks for a generation, and restored clusters inherit it.
 pub(crate) const UNKNOWN_PLACES: &str = "places that are not known";
 
+/// Stands among the places of a rehearsal, which is a cluster in the generation of its own backup.
+/// Its backups lead to the real records, but those never come to depend on them.
+const REHEARSAL: &str = "a rehearsal";
+
 /// How to choose a restored cluster's generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GenerationChoice {
@@ -295,7 +299,9 @@ impl<'a> Claim<'a> {
         let own = self.records.address().await.ok().flatten();
         // A backup of an early release has no places, since its cluster was told of none.
         let unknown = self.records.inherited.is_empty().then(|| UNKNOWN_PLACES.into());
-        own.into_iter().chain(unknown).chain(self.records.inherited.iter().cloned()).collect()
+        let rehearsal = (self.config.generation() == self.records.own).then(|| REHEARSAL.into());
+        let inherited = self.records.inherited.iter().cloned();
+        [own, unknown, rehearsal].into_iter().flatten().chain(inherited).collect()
     }
 
     fn object_of(&self, acceptor: &str) -> String {

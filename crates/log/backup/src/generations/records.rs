@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use gridlog_protocol::Generation;
 
+use super::REHEARSAL;
 use crate::place::checksum;
 use crate::{Error, Manifest, Place};
 
@@ -35,7 +36,8 @@ pub struct Listing {
 impl Records {
     pub fn beside(place: &Place, manifest: &Manifest) -> Records {
         let place = place.sibling(&format!("generations-{}", manifest.origin()));
-        Records { place, own: manifest.generation(), inherited: manifest.places.clone() }
+        let inherited = manifest.places.iter().filter(|it| *it != REHEARSAL).cloned().collect();
+        Records { place, own: manifest.generation(), inherited }
     }
 
     /// The folder at `address`, if it can be read and is still the very one that had that address.

@@ -9,8 +9,8 @@ use gridlog_log_client::{Cluster, admin};
 use gridlog_protocol::{BackupPlaces, Membership, NodeId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::UNKNOWN_PLACES;
 use super::records::{OTHER_STORE_TIMEOUT, Records};
+use super::{REHEARSAL, UNKNOWN_PLACES};
 use crate::{Error, Manifest, Place};
 
 /// How long a backup waits for the first node to save its place.
@@ -80,12 +80,14 @@ pub async fn mark_as_original(place: &Place, manifest: &Manifest) -> Result<(), 
     let own = records.address().await?.filter(|own| manifest.places.contains(own));
     let own = own.ok_or(Error::Unregistered)?;
     let others =
-        || manifest.places.iter().filter(|&other| *other != own && other != UNKNOWN_PLACES);
+        || records.inherited.iter().filter(|&other| *other != own && other != UNKNOWN_PLACES);
     for other in others() {
         records.link(other).await?;
     }
-    // Where this fails, a restore from here must write its record there instead.
-    let link_back = async |other| records.other(other).await?.link(&own).await.ok();
-    join_all(others().map(|other| timeout(OTHER_STORE_TIMEOUT, link_back(other)))).await;
+    // Without a link back, a restore from here must write its record there instead.
+    if !manifest.places.contains(REHEARSAL) {
+        let link_back = async |other| records.other(other).await?.link(&own).await.ok();
+        join_all(others().map(|other| timeout(OTHER_STORE_TIMEOUT, link_back(other)))).await;
+    }
     records.note_backup(manifest).await
 }

@@ -43,6 +43,8 @@ pub struct Salvage<'a> {
     pub addresses: &'a [String],
     /// The names of replicas that are neither waited for nor copied.
     pub without: &'a [String],
+    /// The names of replicas that are right although they have diverged. Their peers must be in `without`.
+    pub trusted: &'a [String],
     /// Whether the backup may lack writes that a running replica has.
     pub may_drop_writes: bool,
     /// How long a replica may be silent, or take to save the writes that it has applied.
@@ -104,7 +106,7 @@ async fn salvage_from(
     plan: &Plan<'_>,
 ) -> Result<Salvaged, Error> {
     let &Replicas { log, ref last, ref found, .. } = replicas;
-    let ends = find_ends(replicas)?;
+    let ends = find_ends(replicas, order)?;
     let goals = match order.extent {
         Extent::EndOfEachShard => ends.clone(),
         Extent::CommonSlot => {
@@ -170,13 +172,22 @@ async fn check_nothing_moved_is_dropped(
     Ok(())
 }
 
-/// The furthest slot of each shard that holds partitions.
-fn find_ends(replicas: &Replicas) -> Result<BTreeMap<ShardId, Slot>, Error> {
-    let end_of = |shard| {
-        let why = format!("no running replica has it from log {}", replicas.log);
-        Ok((shard, replicas.end_of(shard).ok_or(Error::Stalled { shard, why })?))
+/// The furthest slot of each shard that holds partitions, or [`Uneven::LOST`] if the operator gives it up.
+fn find_ends(replicas: &Replicas, order: &Salvage<'_>) -> Result<BTreeMap<ShardId, Slot>, Error> {
+    let &Replicas { log, ref last, .. } = replicas;
+    let give_up = |shard| {
+        let names = Vec::from_iter(last.replicas_of(shard).map(|it| last.name_of(it).to_owned()));
+        let has_consent = order.extent == Extent::EndOfEachShard
+            && order.may_drop_writes
+            && names.iter().all(|name| order.without.contains(name));
+        has_consent.then_some(Uneven::LOST).ok_or(Error::LostShard {
+            shard,
+            log,
+            names: names.join(","),
+        })
     };
-    replicas.last.placement.map.shards().map(end_of).collect()
+    let end_of = |shard| Ok((shard, replicas.end_of(shard).map_or_else(|| give_up(shard), Ok)?));
+    last.placement.map.shards().map(end_of).collect()
 }
 
 /// The last slot to which some replica of every shard can be restored.
@@ -223,7 +234,8 @@ async fn copy(
     let cells: Vec<_> = goals.values().copied().map(Cell::new).collect();
     let fixed = |goal| Shared { later_files, ..plan.shared(source, log, last, goal) };
     let shared: Vec<_> = cells.iter().map(fixed).collect();
-    let copiers = goals.iter().zip(&shared).map(|((&shard, &goal), shared)| {
+    let kept = goals.iter().zip(&shared).filter(|((_, goal), _)| **goal != Uneven::LOST);
+    let copiers = kept.map(|((&shard, &goal), shared)| {
         let mut sources = sources(replicas, (shard, goal), extent, last);
         // The copier turns to the next source if one fails, and must not lose writes by that.
         sources.retain(|it| may_drop_writes || replicas[it].covers(replicas.values(), goal, last));

@@ -4,7 +4,7 @@
 //! one that is down, damaged or diverged stops the backup unless the operator does without it. A
 //! replica acknowledges a write before it saves it, so that is waited for too.
 //!
-//! By doing without all the other replicas of its shard, the operator takes the side of one that has diverged.
+//! One that has diverged is copied only if the operator says that it is right, and does without its peers.
 //!
 //! Without acceptors, nothing proves that a membership is the last. One that at most half of its replicas
 //! answer for may be that of an old folder, so the operator must then say where all the running ones are.
@@ -28,7 +28,7 @@ use crate::journal::writes_to;
 use crate::shard::{PAUSE, needed};
 use crate::{Error, Source};
 
-const DIVERGED: &str = "has diverged from its peers (if it is right, do without them instead)";
+const DIVERGED: &str = "has diverged from its peers (if you know it to be right, name it in --trust and them in --without)";
 
 /// A replica that can be copied.
 #[derive(Clone)]
@@ -173,7 +173,7 @@ impl Replicas {
             match &reports[&(node, member.address.clone())].holding {
                 _ if order.without.contains(&member.name) => names.push(&*member.name),
                 // Its own membership may be from before a peer was added.
-                Holding::Log(it) if it.diverged && !is_last_wanted(node, &last, order) => {
+                Holding::Log(it) if it.diverged && !is_trusted(node, &last, order) => {
                     faults.push(format!("{} {DIVERGED}", member.name));
                     names.push(&member.name);
                 }
@@ -420,8 +420,7 @@ async fn report_of(
     let own = source.membership_of(known, node).await?;
     let ReplicaStatus { mut on_disk, diverged, applied, is_loading, .. } = status;
     let is_wanted = !order.without.iter().any(|it| it == known.name_of(node));
-    let is_last = is_last_wanted(node, &own, order);
-    let holding = match (fault_of(&status, is_last, order), status.log) {
+    let holding = match (fault_of(&status, is_trusted(node, &own, order), order), status.log) {
         (Some(fault), _) => Holding::Unknown(fault.into()),
         (None, None) => Holding::Nothing,
         (None, Some(log)) => {
@@ -446,19 +445,20 @@ async fn report_of(
     Ok((Report { holding, membership: Some(own) }, is_loading))
 }
 
-/// Whether the operator does without all the replicas of its shard but `node`.
-fn is_last_wanted(node: NodeId, membership: &Membership, order: &Salvage<'_>) -> bool {
+/// Whether the operator trusts `node`, and does without all the other replicas of its shard.
+fn is_trusted(node: NodeId, membership: &Membership, order: &Salvage<'_>) -> bool {
     let is_wanted = |&it: &NodeId| !order.without.iter().any(|name| name == membership.name_of(it));
     let shard = membership.nodes.get(&node).and_then(|it| it.shard);
-    shard.is_some_and(|shard| membership.replicas_of(shard).filter(is_wanted).eq([node]))
+    order.trusted.iter().any(|name| name == membership.name_of(node))
+        && shard.is_some_and(|shard| membership.replicas_of(shard).filter(is_wanted).eq([node]))
 }
 
-fn fault_of(status: &ReplicaStatus, is_last: bool, order: &Salvage<'_>) -> Option<&'static str> {
+fn fault_of(status: &ReplicaStatus, is_trusted: bool, order: &Salvage<'_>) -> Option<&'static str> {
     match status {
         ReplicaStatus { is_loading: true, .. } => Some("is loading"),
         ReplicaStatus { is_damaged: true, .. } => Some("has a damaged checkpoint"),
         // The majority that outvoted it may be the ones that are wrong.
-        ReplicaStatus { diverged: true, .. } if !is_last => Some(DIVERGED),
+        ReplicaStatus { diverged: true, .. } if !is_trusted => Some(DIVERGED),
         ReplicaStatus { is_cut_short: true, .. } if !order.may_drop_writes => Some(
             "has a journal that is damaged before its end, or has lost its end (--allow-dropped takes \
              what is left)",

@@ -93,8 +93,16 @@ impl Stopped {
 
     async fn back_up(&self, extent: Extent, may_drop_writes: bool) -> Result<Manifest, Error> {
         let (log, without, patience, on_waiting) = (None, &[][..], PATIENCE, &|_: &_, _: &_| {});
-        let order =
-            Salvage { log, extent, addresses: &[], without, may_drop_writes, patience, on_waiting };
+        let order = Salvage {
+            log,
+            extent,
+            addresses: &[],
+            without,
+            trusted: &[],
+            may_drop_writes,
+            patience,
+            on_waiting,
+        };
         let (config, place, progress) = (&self.config, &Place::in_memory(), &ProgressBar::hidden());
         let plan = Plan { id: 1, began: SystemTime::UNIX_EPOCH, config, place, patience, progress };
         let replicas = Replicas::find(config, self, &order).await?;

@@ -59,6 +59,17 @@ impl<S: StateMachine> Snapshot<S> {
         Snapshot { partition: vacancy.to_partition(partition), log: None }
     }
 
+    /// That of a partition which holds nothing, as of the end of `global`.
+    pub fn empty(partition: PartitionId, global: &GlobalState) -> Self {
+        let now = Point { slot: global.slot(), log_ms: global.log_ms() };
+        Snapshot::from_vacancy(partition, Vacancy::emptied_at(now))
+    }
+
+    /// Whether it holds no more than a partition that has never been used.
+    pub fn is_blank(&self) -> bool {
+        self.as_vacancy().is_some_and(|vacancy| vacancy.dormant.is_none())
+    }
+
     /// The state machine, for a restore to examine or repair.
     pub fn machine_mut(&mut self) -> &mut S {
         &mut self.partition.machine

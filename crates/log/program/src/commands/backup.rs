@@ -3,7 +3,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use anyhow::Context;
-use gridlog_backup::{Extent, Manifest, Place, Salvage, Salvaged, mark_as_original, salvage, take};
+use gridlog_backup::{
+    Extent, Manifest, Place, Salvage, Salvaged, Uneven, mark_as_original, salvage, take,
+};
 use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
 use gridlog_protocol::LogId;
@@ -45,6 +47,10 @@ pub struct Args {
     /// damaged or diverged must be named
     #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "from_replicas")]
     without: Vec<String>,
+    /// Copy these replicas although they have diverged, because you know them to be right. Name
+    /// their peers in --without
+    #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "from_replicas")]
+    trust: Vec<String>,
     /// Go on even if a replica has writes from after the slot that is copied
     #[arg(long, requires = "from_replicas")]
     allow_dropped: bool,
@@ -93,6 +99,7 @@ async fn from_replicas(
         extent: if args.uneven { Extent::EndOfEachShard } else { Extent::CommonSlot },
         addresses: &args.replicas,
         without: &args.without,
+        trusted: &args.trust,
         may_drop_writes: args.allow_dropped,
         patience: args.timeout,
         on_waiting: &|name, deed| progress.suspend(|| eprintln!("waiting for {name} to {deed}")),
@@ -124,6 +131,10 @@ pub fn scratch_folder() -> anyhow::Result<TempDir> {
 pub fn warn_if_uneven(manifest: &Manifest) -> anyhow::Result<()> {
     let ends = manifest.uneven.iter().flat_map(|uneven| &uneven.ends);
     for (shard, end) in ends.filter(|&(_, &end)| end < manifest.slot) {
+        if *end == Uneven::LOST {
+            say!("LOST: shard {shard} was given up, so nothing that it held is in the backup")?;
+            continue;
+        }
         say!(
             "UNEVEN: shard {shard} ends at slot {end}, before slot {}; it lacks its later writes, \
              and its part of any later command that spans shards",

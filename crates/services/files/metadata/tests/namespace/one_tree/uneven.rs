@@ -247,7 +247,8 @@ fn half_of_the_creation_or_deletion_of_a_volume_is_mended_by_repeating_it() {
     }
 }
 
-/// Each partition is as of one of several positions in a random history, which then goes on.
+/// Each partition is as of one of several positions in a random history, which then goes on. Now and then
+/// one of those is the start, as for a shard that is lost.
 fn restore_at_random(chooser: &mut Chooser, service: &mut Service, step: Step) -> Vec<String> {
     let (mut undecided, mut past) = (Vec::new(), Vec::new());
     for steps in [1500, 100, 10, 100] {
@@ -259,6 +260,7 @@ fn restore_at_random(chooser: &mut Chooser, service: &mut Service, step: Step) -
         assert_pass_audits(&copy);
         past.push(copy);
     }
+    past.extend(service.at.position.0.is_multiple_of(3).then(Service::new));
     service.log = Default::default();
     for (&id, partition) in &mut service.partitions {
         let copy = past.choose_mut(&mut chooser.rng).unwrap();
