@@ -21,6 +21,11 @@ BRING_SUBTREES = {
 GONE = (errors.NotFound, errors.NotADirectory)
 
 
+def is_in_reach(path: str) -> bool:
+    """A rename can make a path too long for any request."""
+    return len(path.encode()) <= 4096
+
+
 @dataclass
 class Node:
     attributes: pb.Attributes
@@ -32,6 +37,7 @@ class TreeCopy:
 
     Pass each change of `watch` to `apply`. Once all have been applied, the copy equals the tree.
     After `errors.Trimmed`, make a new copy. If `apply` fails, call it again with the same change.
+    Like any reader, it sees nothing inside a directory that is out of reach, until that is moved back.
     """
 
     def __init__(self, files: gridlog.Client, top: str) -> None:
@@ -66,6 +72,8 @@ class TreeCopy:
 
     def _read(self, path: str, known: Node | None) -> Node | None:
         """Reads an entry, and all below it unless it is the one that is `known`."""
+        if not is_in_reach(path):
+            return known
         try:
             top = Node(self.files.stat(path))
         except GONE:
@@ -75,7 +83,7 @@ class TreeCopy:
         unlisted = [(path, top)]
         while unlisted:
             path, node = unlisted.pop()
-            if node.attributes.kind == pb.KIND_DIRECTORY:
+            if node.attributes.kind == pb.KIND_DIRECTORY and is_in_reach(path):
                 node.children = self._list(path)
                 unlisted += [(f"{path}/{name}", child) for name, child in node.children.items()]
         return top

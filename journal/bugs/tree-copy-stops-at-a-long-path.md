@@ -6,4 +6,6 @@
 
 **Cause.** `TreeCopy._list` lists by path, and expects only `NotFound` and `NotADirectory`.
 
-**Open.** The fault case of this name shows it.
+**Fix.** The copy asks for no path that is too long. The rename that brings such a directory back makes it read the subtree again.
+
+**Test.** The case of this name.

@@ -1,5 +1,5 @@
-"""A legal rename puts a directory beyond 4,096 bytes of path. The example's copy can then neither go on nor begin
-again.
+"""A legal rename puts a directory beyond 4,096 bytes of path. The example's copy must go on, and a new one
+must begin.
 
 CONTROL: the longest path has 4,096 bytes.
 """
