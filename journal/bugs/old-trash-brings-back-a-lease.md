@@ -6,4 +6,8 @@
 
 **Cause.** Leases end when a subtree enters the trash, and format 4 does not do that.
 
-**Open.** An undelete could end them too. The fault case of this name shows it.
+**Fix.** From format 5 on, an undelete ends them too.
+
+**Tests.** `a_lease_that_went_to_the_trash_comes_back_only_in_format_4`, and the fault case of this name.
+
+**Cost.** An undelete of a directory reads the subtree or the partition's index of leases, whichever is smaller.

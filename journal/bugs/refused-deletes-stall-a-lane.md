@@ -6,4 +6,10 @@
 
 **Cause.** `Store::grants_below` copies the name of every leased file, and the delete is charged as one small write.
 
-**Open.** The work should be charged, and a sole participant could stop at the first live lease. The fault case of this name shows it.
+**Fix.** Each holder stops at the first live lease that the delete may not end, and reads its index from the newest lease. If that lease has run out by the commit point, the delete is redirected as busy, and is sent again.
+
+Leases that have run out, or are elsewhere, must still be passed. A partition alone passes 256 entries, and then asks for a transaction, whose vote is charged 400 ns for each.
+
+**Tests.** The last three tests in `one_tree/leased_subtrees.rs`. They count the work, and replace the fault case of this name, which timed another tenant's writes.
+
+**Cost.** A delete into the trash takes two more trips if the home partition has over 256 leases, and the subtree over 256 entries. Ending the leases of a subtree that enters or leaves a trash is not charged.

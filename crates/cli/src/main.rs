@@ -10,6 +10,7 @@ mod signals;
 use std::pin::Pin;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use gridlog_client::routing::RouteCache;
 use gridlog_log_client::Cluster;
 use gridlog_node::Publish;
@@ -27,7 +28,7 @@ fn main() -> ExitCode {
     let files = files
         .with_gate(gridlog_metadata::permits)
         .with_later_gate(gridlog_protocol::LogFormat::V5, gridlog_metadata::permits_in_format_5);
-    Program::new(files.with_planner(plan))
+    Program::new(files.with_planner(plan).after_upgrade(refresh_holders))
         .with(Machine::of::<gridlog_kv::Store>())
         .with(Machine::of::<gridlog_stream::Store>().with_gate(gridlog_stream::permits))
         .described_by(description)
@@ -37,6 +38,15 @@ fn main() -> ExitCode {
 fn plan(cluster: Cluster, publish: Publish) -> Pin<Box<dyn Future<Output = ()>>> {
     let cluster = cluster.with_routes(RouteCache::default());
     Box::pin(async { gridlog_planner::run(&Live::reporting(cluster, publish)).await })
+}
+
+fn refresh_holders(cluster: Cluster) -> Pin<Box<dyn Future<Output = anyhow::Result<()>>>> {
+    Box::pin(async {
+        let live = Live::new(cluster.with_routes(RouteCache::default()));
+        let refreshed = gridlog_planner::refresh_holders(&live).await;
+        live.close().await;
+        refreshed.context("a first delete in a split volume may still need the shard of its home")
+    })
 }
 
 #[cfg(test)]

@@ -52,6 +52,17 @@ def delete_a_tree_with_a_lease(ask: Ask, volume: str, other: str) -> None:
         ask("delete", path=f"{volume}/work", recursive=True)
 
 
+def undelete_a_tree_with_a_lease(ask: Ask, volume: str, other: str) -> None:
+    ask("trash_set", path=volume, keep_s=86400)
+    tree = ask("mkdir", path=f"{volume}/work")
+    ask("create", path=f"{volume}/work/lock")
+    ask("lease_acquire", path=f"{volume}/work/lock", ttl_ms=600_000)
+    ask("delete", path=f"{volume}/work", recursive=True)
+    ask("trash_set", path=volume, keep_s=3600)
+    ask("undelete", id=tree["id"], to=f"{volume}/work")
+    ask("set_attr", path=f"{volume}/work/lock")
+
+
 def exchange_and_move_large_records(ask: Ask, volume: str, other: str) -> None:
     paths = [f"{volume}/a", f"{volume}/zebra", f"{other}/b"]
     for path in paths:
@@ -87,6 +98,7 @@ RULES = [
     collect_beside_a_trash,
     stop_collecting_with_dead_files,
     delete_a_tree_with_a_lease,
+    undelete_a_tree_with_a_lease,
     exchange_and_move_large_records,
     move_large_records_through_a_trash,
 ]

@@ -196,7 +196,7 @@ fn first_owner(table: &Table, op: Op<'_>) -> PartitionId {
 /// An invalid path goes to its home partition, which refuses it.
 #[inline]
 fn entry_owner(table: &Table, path: &str) -> PartitionId {
-    let owner = Path::parse(path).ok().and_then(|path| table.walk(path).owner);
+    let owner = Path::parse_followed(path).ok().and_then(|path| table.walk(path).owner);
     owner.unwrap_or_else(|| partition_of(path))
 }
 

@@ -132,7 +132,8 @@ impl Table {
     }
 
     fn insert(&mut self, slice: &DirectoryRoutes) {
-        let Some((above, name)) = Path::parse(&slice.path).ok().and_then(Path::split_last) else {
+        let Some((above, name)) = Path::parse_followed(&slice.path).ok().and_then(Path::split_last)
+        else {
             return;
         };
         let Some(parent) = self.root.descend(above.names()) else { return };

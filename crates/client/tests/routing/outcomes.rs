@@ -113,6 +113,26 @@ fn endless_redirects_slow_down_and_end_at_the_one_deadline() {
 }
 
 #[test]
+fn an_undelete_from_a_wide_volume_takes_only_its_entrys_holders_if_the_home_can_name_them() {
+    let op = Op::Undelete { to: "/v/d", id: 7 };
+    for (answer, is_narrow) in
+        [(Some(holders(&[9])), true), (Some(Reply::Err(api::Error::Invalid)), false), (None, false)]
+    {
+        let mut script = Script::new(&cache(), op);
+        script.send();
+        script.reply(Reply::Redirect(Redirect::NeedsHolders));
+        script.expect(Read(home()), Op::Holders { path: "/v" }, holders(&Vec::from_iter(1..=600)));
+        script.expect_request(Read(home()), Op::TrashHolders { path: "/v", id: 7 });
+        match answer {
+            Some(answer) => script.reply(answer),
+            None => script.deliver(Err(Failure::Denied)),
+        }
+        let Transaction(participants) = script.send().0 else { panic!() };
+        assert_eq!(participants.len(), if is_narrow { 3 } else { 601 });
+    }
+}
+
+#[test]
 fn a_valid_operation_with_too_many_participants_is_overloaded_and_not_invalid() {
     let op = Op::Delete { path: "/v/d", if_version: None, token: None };
     let mut script = Script::new(&cache(), op);

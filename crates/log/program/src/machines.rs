@@ -6,6 +6,7 @@ use anyhow::anyhow;
 use futures_util::future::LocalBoxFuture;
 use gridlog_backup::{Grounds, Manifest, Place, Replayed};
 use gridlog_cluster::{Config, stock};
+use gridlog_log_client::Cluster;
 use gridlog_node::{NodeError, Options, Planner};
 use gridlog_protocol::LogFormat;
 use gridlog_protocol::access::{Gate, NO_VOLUMES};
@@ -19,11 +20,14 @@ pub struct Machine {
     gate: Gate,
     later_gate: Option<(LogFormat, Gate)>,
     planner: Option<Planner>,
+    pub(crate) after_upgrade: Option<AfterUpgrade>,
     run_node: fn(&Config, &Options) -> Result<(), NodeError>,
     pub(crate) restore: Restore,
     pub(crate) check: Check<Replayed>,
     pub(crate) check_volumes: Check<()>,
 }
+
+type AfterUpgrade = fn(Cluster) -> LocalBoxFuture<'static, anyhow::Result<()>>;
 
 type Replaying<'a, T> = LocalBoxFuture<'a, Result<T, gridlog_backup::Error>>;
 
@@ -48,6 +52,7 @@ impl Machine {
             gate: NO_VOLUMES,
             later_gate: None,
             planner: None,
+            after_upgrade: None,
             run_node: gridlog_node::run::<S>,
             restore: |place, manifest, config, members, dir, grounds, progress| {
                 Box::pin(gridlog_backup::restore::<S>(
@@ -77,6 +82,11 @@ impl Machine {
     /// Runs `planner` on the node that leads.
     pub fn with_planner(self, planner: Planner) -> Machine {
         Machine { planner: Some(planner), ..self }
+    }
+
+    /// Has `upgrade finish` run `step` once the log has its new format. A repeat must be harmless.
+    pub fn after_upgrade(self, step: AfterUpgrade) -> Machine {
+        Machine { after_upgrade: Some(step), ..self }
     }
 
     pub fn id(&self) -> MachineId {

@@ -90,13 +90,3 @@ fn a_seed_with_a_tree_replays_exactly() {
         assert_eq!(simulate_tree(seed, false), elsewhere.join().unwrap());
     }
 }
-
-#[test]
-#[should_panic(expected = "queue-is-left-without-a-collector")]
-fn every_queue_of_dead_files_is_known_to_its_home() {
-    if let Err(violation) = simulate_tree(91_300_618, false) {
-        let said = violation.to_string();
-        assert!(!said.contains("no collector of gv"), "queue-is-left-without-a-collector");
-        panic!("{said}");
-    }
-}

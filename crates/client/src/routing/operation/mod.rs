@@ -228,6 +228,9 @@ impl Operation {
                 Some(Task::FindLease { volume, asked, is_tentative: true }),
                 Err(Failure::Unavailable),
             ) => self.postpone_search(volume, asked),
+            (Some(Task::AskTrashHolders { all, .. }), Err(Failure::Denied)) => {
+                self.add_holders(&all)
+            }
             // A count and a split are writes, but nobody can tell whether they ran.
             (task, Err(failure))
                 if !failure.is_definite() && (task.is_some() || op_of(&self.command).is_read()) =>

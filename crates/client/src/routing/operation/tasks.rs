@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridlog_flow::Backoff;
 use gridlog_metadata::Path;
 use gridlog_metadata::api::{
-    Answer, Error, Op, Redirect, Reply, decode_reply, expand_paths, partition_of,
+    Answer, Error, MAX_HOLDERS, Op, Redirect, Reply, decode_reply, expand_paths, partition_of,
 };
 use gridlog_protocol::{Participants, PartitionId, Route, Time, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -41,6 +41,12 @@ pub enum Task {
     /// Asks for routes if it is this operation's turn. See [`super::dead_shards`].
     Recheck,
     AskHolders(String),
+    /// Asks which of `all` these holders an undelete needs. A node of release 0.2 cannot say.
+    AskTrashHolders {
+        path: String,
+        id: u64,
+        all: Vec<PartitionId>,
+    },
     /// Asks these partitions, of which the first is the home. See [`super::leases`].
     FindLease {
         volume: String,
@@ -76,6 +82,7 @@ impl Task {
             self,
             Task::AskRoutes { .. }
                 | Task::AskHolders(_)
+                | Task::AskTrashHolders { .. }
                 | Task::FindLease { .. }
                 | Task::Split { .. }
         )
@@ -182,6 +189,7 @@ impl Operation {
                 return self.ask_for_lease(&format!("/{volume}"), asked.clone());
             }
             Task::AskHolders(path) => (Op::Holders { path }, None),
+            Task::AskTrashHolders { path, id, .. } => (Op::TrashHolders { path, id: *id }, None),
             Task::Split { path, owner } => {
                 (Op::Split { path, most_split_directories }, Some(*owner))
             }
@@ -203,7 +211,16 @@ impl Operation {
             (Task::FindLease { volume, asked, .. }, _) => {
                 self.on_lease_parts(volume, &asked, result)
             }
-            (Task::AskHolders(_), Ok(Reply::Ok(Answer::Holders(all)))) => self.add_holders(&all),
+            (Task::AskHolders(path), Ok(Reply::Ok(Answer::Holders(all)))) => {
+                match op_of(&self.command) {
+                    Op::Undelete { id, .. } if all.len() > MAX_HOLDERS => {
+                        self.tasks.push_front(Task::AskTrashHolders { path, id, all });
+                    }
+                    _ => self.add_holders(&all),
+                }
+            }
+            (Task::AskTrashHolders { .. }, Ok(Reply::Ok(Answer::Holders(all))))
+            | (Task::AskTrashHolders { all, .. }, _) => self.add_holders(&all),
             // An exchange or a transaction may move files beside the directory that needs the split.
             (Task::Split { .. }, Ok(Reply::Ok(_) | Reply::Err(Error::NotADirectory))) => {}
             (Task::Split { .. }, Ok(Reply::Redirect(Redirect::TableFull))) => {
@@ -216,7 +233,7 @@ impl Operation {
 
     /// An error means that there is no such volume, or no such path, so nothing on it is split.
     fn on_routes(&mut self, cache: &RouteCache, path: &str, reply: Reply) {
-        let Ok(path) = Path::parse(path) else { return };
+        let Ok(path) = Path::parse_followed(path) else { return };
         let mut slices =
             if let Reply::Ok(Answer::Routes(slices)) = reply { slices } else { Vec::new() };
         expand_paths(&mut slices);

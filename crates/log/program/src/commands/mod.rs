@@ -76,7 +76,7 @@ impl<C: Commands> Command<C> {
             Command::Shard(args) => shard::run(args, config),
             Command::Settings(args) => settings::run(args, config),
             Command::Healing(args) => healing::run(args, config),
-            Command::Upgrade(args) => upgrade::run(args, config),
+            Command::Upgrade(args) => upgrade::run(args, config, machines),
             Command::Vouch(args) => vouch::run(args, config),
             Command::Own(command) => command.run(config),
             Command::Completions(args) => completions::run(args, program.command_line::<C>()),

@@ -4,6 +4,7 @@ use gridlog_protocol::{LogFormat, Membership};
 use tokio::time::{Instant, sleep};
 
 use crate::common::{ConfigPath, block_on, say};
+use crate::machines::Machines;
 use crate::operator::{Operator, POLL, Patience, SETTLING};
 use crate::table::some_of;
 
@@ -28,8 +29,10 @@ enum Order {
 pub fn run(
     Args { order: Order::Finish, patience }: Args,
     config: &ConfigPath,
+    machines: &Machines,
 ) -> anyhow::Result<()> {
     let operator = Operator::new(config, patience)?;
+    let after_upgrade = machines.find(config.load()?.machine).ok().and_then(|it| it.after_upgrade);
     block_on(async {
         let (mut survey, began) = (operator.survey().await?.0, Instant::now());
         // Among many nodes, one is often too busy to answer in time.
@@ -38,7 +41,13 @@ pub fn run(
             survey = operator.survey().await?.0;
         }
         let raise = |next: &mut Membership| raise(next, LogFormat::LATEST, &survey);
-        Ok(say!("the log is in format {}", operator.change(raise).await?.format)?)
+        say!("the log is in format {}", operator.change(raise).await?.format)?;
+        if let Some(step) = after_upgrade
+            && let Err(error) = step(operator.cluster.clone()).await
+        {
+            say!("warning: {error:#}; give this command again")?;
+        }
+        Ok(())
     })
 }
 

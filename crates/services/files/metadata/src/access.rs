@@ -83,6 +83,7 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
         Op::Split { .. }
         | Op::Routes { .. }
         | Op::Holders { .. }
+        | Op::TrashHolders { .. }
         | Op::ListPart { .. }
         | Op::ListFullPart { .. } => true,
         _ => !op.is_about_layout(),

@@ -1,6 +1,6 @@
 //! Paths that are known to be well formed.
 
-use crate::api::{Error, MAX_NAME_BYTES, MAX_PATH_BYTES};
+use crate::api::{Error, MAX_FOLLOWED_PATH_BYTES, MAX_NAME_BYTES, MAX_PATH_BYTES};
 use crate::search::{count_slashes, first_slash, last_slash};
 
 /// A slash and a name, any number of times. So `/` is held as the empty string.
@@ -9,10 +9,19 @@ pub struct Path<'a>(&'a str);
 
 impl<'a> Path<'a> {
     pub fn parse(text: &'a str) -> Result<Self, Error> {
+        Self::parse_up_to(MAX_PATH_BYTES, text)
+    }
+
+    /// Also accepts the longer paths at which a search may find a leased file.
+    pub fn parse_followed(text: &'a str) -> Result<Self, Error> {
+        Self::parse_up_to(MAX_FOLLOWED_PATH_BYTES, text)
+    }
+
+    fn parse_up_to(most_bytes: usize, text: &'a str) -> Result<Self, Error> {
         if text == "/" {
             return Ok(Path(""));
         }
-        let is_valid = text.len() <= MAX_PATH_BYTES
+        let is_valid = text.len() <= most_bytes
             && text.starts_with('/')
             && (is_plain(text.as_bytes())
                 || !text.contains('\0') && Path(text).names().all(has_name_shape));

@@ -30,6 +30,7 @@ mod requests;
 mod run;
 mod scan;
 mod table;
+mod upgrade;
 mod view;
 
 pub use self::boundaries::{Boundaries, Outline};
@@ -39,3 +40,4 @@ pub use self::live::Live;
 pub use self::manual::{holders, split_at};
 pub use self::requests::Error;
 pub use self::run::{run, run_within};
+pub use self::upgrade::refresh_holders;

@@ -5,7 +5,7 @@
 use gridlog_machine::codec;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_NUMBER, Op, Options};
+use super::{MAX_NUMBER, MAX_PATH_BYTES, Op, Options};
 
 /// Marks a stand-in. Format 4 refuses any new field, but takes this limit for the default one.
 const STAND_IN_CARRIED_BYTES: u32 = 0xffff_ff05;
@@ -96,6 +96,10 @@ impl<'a> Op<'a> {
     /// Whether a log of format 4 refuses it as invalid. Its [general](Self::general) form has its effect there.
     #[inline]
     pub fn needs_format_5(&self) -> bool {
-        matches!(self, Op::RemoveLeased { .. } | Op::CollectAbandon { .. })
+        match self {
+            Op::UpdateHeld { path, .. } | Op::LeaseHeld { path, .. } => path.len() > MAX_PATH_BYTES,
+            Op::RemoveLeased { .. } | Op::CollectAbandon { .. } | Op::TrashHolders { .. } => true,
+            _ => false,
+        }
     }
 }

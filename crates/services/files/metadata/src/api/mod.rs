@@ -28,6 +28,8 @@ use crate::search::first_slash;
 
 pub const MAX_NAME_BYTES: usize = 255;
 pub const MAX_PATH_BYTES: usize = 4096;
+/// The longest path to which a write can [follow](Op::following) a lease. Only renames make one so long.
+pub const MAX_FOLLOWED_PATH_BYTES: usize = 32 << 10;
 pub const MAX_PAGE_ENTRIES: u32 = 1000;
 /// The largest size, version, token or limit. JSON readers lose digits above it.
 pub const MAX_NUMBER: u64 = (1 << 53) - 1;
@@ -292,6 +294,9 @@ pub enum Op<'a> {
     },
     /// An [`Op::CollectSet`] that stops collection even if files have yet to be collected.
     CollectAbandon { path: &'a str },
+    /// Asks the home partition who holds the entry `id` in the trash of the volume at `path`. Answers
+    /// [`Answer::Holders`].
+    TrashHolders { path: &'a str, id: u64 },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -455,6 +460,7 @@ impl<'a> Op<'a> {
                 | Op::ListFull { .. }
                 | Op::ListFullPart { .. }
                 | Op::TrashList { .. }
+                | Op::TrashHolders { .. }
                 | Op::FindLease { .. }
                 | Op::CollectList { .. }
                 | Op::NeedsReaping
@@ -476,6 +482,7 @@ impl<'a> Op<'a> {
                 | Op::Sizes { .. }
                 | Op::ListPart { .. }
                 | Op::ListFullPart { .. }
+                | Op::TrashHolders { .. }
                 | Op::NeedsReaping
                 | Op::Reap
         )
@@ -496,6 +503,7 @@ impl<'a> Op<'a> {
             | Op::MakeAll { path, .. }
             | Op::TrashSet { path, .. }
             | Op::TrashList { path, .. }
+            | Op::TrashHolders { path, .. }
             | Op::UpdateHeld { path, .. }
             | Op::LeaseHeld { path, .. }
             | Op::FindLease { path, .. }

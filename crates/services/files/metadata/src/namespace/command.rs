@@ -28,7 +28,13 @@ impl<'a> Command<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Error> {
         let (op, options) = decode_command(bytes).map_err(|_| Error::Invalid)?;
         Self::check_numbers(&op)?;
-        Ok(Command { op, path: Path::parse(op.path())?, options })
+        let path = match op {
+            Op::UpdateHeld { path, .. } | Op::LeaseHeld { path, .. } | Op::Routes { path, .. } => {
+                Path::parse_followed(path)?
+            }
+            _ => Path::parse(op.path())?,
+        };
+        Ok(Command { op, path, options })
     }
 
     #[inline(always)]

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::rename::Rename;
 use super::{Namespace, format_3};
-use crate::api::{Answer, Departure, HeldLease, MAX_PATH_BYTES, partition_of, volume_of};
+use crate::api::{Answer, Departure, HeldLease, MAX_FOLLOWED_PATH_BYTES, partition_of, volume_of};
 use crate::hidden::is_hidden;
 use crate::path::Path;
 use crate::store::Names;
@@ -73,7 +73,7 @@ impl Namespace {
         };
         let split = self.layout.find(volume).filter(|split| split.row.ledger.is_some());
         Answer::Located {
-            path: self.store.find_lease(name, lease.token, lease.id, MAX_PATH_BYTES),
+            path: self.store.find_lease(name, lease.token, lease.id, MAX_FOLLOWED_PATH_BYTES),
             holders: split.into_iter().flat_map(|split| split.totals.holders()).collect(),
             departures: all.iter().filter(is_wanted).map(|(_, it)| it.clone()).collect(),
         }

@@ -3,6 +3,9 @@
 //! Beside those that are here:
 //!
 //! - A recursive delete ignored the leases below it, and collection could stop while files were owed.
+//! - An undelete brought leases back, and no write followed a lease beyond the longest legal path.
+//! - A new term for a trash needed all its holders.
+//! - Split directories expired from a trash only in the reaper's steps, one in each.
 //! - A subtree that was being freed stayed tied to the name of a queue that had been closed.
 //! - An exchange needed the space of two renames to free names, of which one had a single byte.
 //! - A file that was replaced made room for the new one, even if it stayed as a dead file.

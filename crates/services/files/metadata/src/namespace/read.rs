@@ -126,6 +126,7 @@ impl Namespace {
             }
             Op::FindLease { lease, among, .. } => self.find_lease(path, lease, among),
             Op::Holders { .. } => self.holders(path)?,
+            Op::TrashHolders { id, .. } => self.holders_in_trash(path, id)?,
             Op::Table { after, .. } => self.table(path, after)?,
             Op::Survey { start, end, most_bytes, .. } => {
                 self.survey(path, start, end, most_bytes)?

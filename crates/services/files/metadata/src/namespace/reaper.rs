@@ -11,8 +11,8 @@ use std::ops::ControlFlow::{Break, Continue};
 use gridlog_machine::{Actions, Moment, Position, codec};
 use serde::{Deserialize, Serialize};
 
-use super::Namespace;
 use super::trash::{NOTE_VERSION, entry_path};
+use super::{Namespace, format_4};
 use crate::api::{Kind, volume_of};
 use crate::hidden::{DEAD, TRASH, dead_name, queue_of};
 use crate::path::Path;
@@ -185,14 +185,25 @@ impl Namespace {
     }
 
     /// Each delete into a trash frees two small entries that have expired, so the reaper cannot fall
-    /// ever further behind a busy volume.
-    pub(super) fn expire_a_few(&mut self, at: Moment, trash: &str) {
+    /// ever further behind a busy volume. If the entry that has `arrived` is split, its delete is a
+    /// transaction, which can log messages. So that frees entries of any kind.
+    pub(super) fn expire_a_few(
+        &mut self,
+        at: Moment,
+        trash: &str,
+        arrived: u64,
+        actions: &mut Actions,
+    ) {
+        let is_split = self.layout.find(Path::of_stored(&entry_path(trash, arrived))).is_some();
+        let takes_any = is_split && !format_4::governs(at);
         for _ in 0..2 {
             let Some(note) = self.first_expired(trash, at.log_ms) else { return };
             let path = entry_path(trash, note.id);
             let weight =
                 self.found(&self.known_place(Path::of_stored(&path))).and_then(|it| it.weight);
-            if weight.is_some_and(|weight| weight.names <= FREED_AT_ONCE) {
+            if takes_any {
+                self.expire(at, trash, note.id, actions);
+            } else if weight.is_some_and(|weight| weight.names <= FREED_AT_ONCE) {
                 self.expire(at, trash, note.id, &mut Actions::default());
             }
         }
@@ -245,7 +256,9 @@ impl Namespace {
         if let Some(split) = self.layout.find(Path::of_stored(path)) {
             let holders = Vec::from_iter(split.totals.holders());
             actions.send(&holders, codec::encode(&(TAG, ReaperMessage::Expired { path })));
-            return STEP_ENTRIES;
+            // Each holder frees up to so many entries when the message arrives.
+            let work = FREED_AT_ONCE * holders.len() as u64 + u64::from(split.totals.directories);
+            return if format_4::governs(at) { STEP_ENTRIES } else { work };
         }
         let entry = self.known_place(Path::of_stored(path)).occupant;
         self.bury(at, Path::of_stored(path), actions);

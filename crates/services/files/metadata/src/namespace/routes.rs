@@ -7,10 +7,12 @@ use gridlog_machine::StateMachine;
 
 use super::Namespace;
 use super::command::Refusal;
+use super::trash::entry_path;
 use crate::api::{
     Answer, DirectoryRoutes, Error, Holding, MAX_EXTRA_ROUTE_BYTES, MAX_TRANSFER_BYTES,
     ROOT_PARTITION, Range, Redirect, Survey, partition_of,
 };
+use crate::hidden::trash_of;
 use crate::layout::SplitDirectory;
 use crate::path::Path;
 use crate::store::{DirectoryId, Extent, Names};
@@ -75,6 +77,11 @@ impl Namespace {
         all.sort_unstable();
         all.dedup();
         Ok(Answer::Holders(all))
+    }
+
+    pub(super) fn holders_in_trash(&self, volume: Path<'_>, id: u64) -> Result<Answer, Refusal> {
+        let trash = trash_of(volume.volume().ok_or(Error::Invalid)?);
+        self.holders(Path::of_stored(&entry_path(&trash, id)))
     }
 
     pub(super) fn table(&self, volume: Path<'_>, after: Option<&str>) -> Result<Answer, Refusal> {

@@ -28,12 +28,12 @@ use super::entry::new_record;
 use super::{Namespace, format_4};
 use crate::api::{
     Answer, Collection, Details, Error, FULL_PAGE_BYTES, Fields, Kind, MAX_NUMBER,
-    MAX_PAGE_ENTRIES, Op, TrashEntry, TrashPage, partition_of, volume_of,
+    MAX_PAGE_ENTRIES, Op, Redirect, TrashEntry, TrashPage, partition_of, volume_of,
 };
 use crate::hidden::{is_hidden, trash_of};
 use crate::layout::{Ledger, Ranges, Row};
 use crate::path::Path;
-use crate::store::{EntryId, Packed, Record, Usage};
+use crate::store::{DirectoryId, EntryId, Packed, Record, Usage};
 
 /// What the two records that describe an entry count for in the trash.
 pub const NOTES: Usage = Usage { names: 2, bytes: 0 };
@@ -41,8 +41,16 @@ pub const NOTES: Usage = Usage { names: 2, bytes: 0 };
 pub const NOTE_VERSION: u64 = MAX_NUMBER;
 /// What a list is charged for each entry that has expired and has yet to be freed. Its answer does not show those.
 const SKIPPED_NOTE_NS: u64 = 100;
-/// What a list is charged for the 65 searches of [`Namespace::last_expiry_ms`].
-const LAST_EXPIRY_NS: u64 = 65 * SKIPPED_NOTE_NS;
+/// A list passes at most this many notes in each of their two orders.
+const MOST_SKIPPED_NOTES: u64 = 16_384;
+
+/// What a list looks for: the lowest IDs from `first_id` on, of entries deleted at `since_ms` or later.
+#[derive(Clone, Copy)]
+struct Wanted {
+    first_id: u64,
+    since_ms: u64,
+    count: usize,
+}
 
 /// What a partition keeps about deleted entries, beside its store.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +98,11 @@ fn queue_path(trash: &str, note: &Record) -> String {
 /// The log time at which the entry of this note expires, in the trash that has this record.
 fn expiry_ms(trash: &Record, note: &Record) -> u64 {
     if note.mtime_ms < trash.ctime_ms { 0 } else { note.mtime_ms + trash.mtime_ms }
+}
+
+/// What was deleted before this log time has expired by `log_ms`, in the trash that has this record.
+fn expired_before_ms(trash: &Record, log_ms: u64) -> u64 {
+    trash.ctime_ms.max((log_ms + 1).saturating_sub(trash.mtime_ms))
 }
 
 /// The path whose entry `op` would put in a trash.
@@ -201,49 +214,72 @@ impl Namespace {
         let directory = self.known_directory(Path::of_stored(&path));
         let limit = limit.map_or(MAX_PAGE_ENTRIES, |limit| limit.min(MAX_PAGE_ENTRIES)) as usize;
         let mut page = TrashPage { keep_s: trash.mtime_ms / 1000, ..TrashPage::default() };
-        work::report(LAST_EXPIRY_NS);
-        if self.last_expiry_ms(volume.name()) <= Some(log_ms) {
-            return Ok(Answer::Trash(page));
-        }
-        let (start, mut bytes) = (note_name(after.map_or(0, |id| id + 1)), 0);
-        _ = self.store.directory(directory).entries.scan_from(start.as_bytes(), |name, value| {
-            let note = Packed(value).unpack();
-            if name[0] != b'n' {
-                return Break(());
-            }
-            if expiry_ms(&trash, &note) <= log_ms {
-                work::report(SKIPPED_NOTE_NS);
-                return Continue(());
-            }
+        let since_ms = expired_before_ms(&trash, log_ms);
+        let wanted = Wanted { first_id: after.map_or(0, |id| id + 1), since_ms, count: limit + 1 };
+        let ids =
+            self.ids_in_order(directory, wanted).or_else(|| self.ids_by_age(directory, wanted));
+        let mut bytes = 0;
+        // The reaper soon frees what is in the way.
+        for id in ids.ok_or(Redirect::Busy)? {
             page.more = page.entries.len() == limit || bytes >= FULL_PAGE_BYTES;
             if page.more {
-                return Break(());
+                break;
             }
-            let entry = self.hidden_record(&entry_path(&path, note.id));
+            let note = self.store.get(directory, &note_name(id)).expect("each entry has its note");
+            let entry = self.hidden_record(&entry_path(&path, id));
             let Record { kind, size, .. } = entry.expect("each note has its entry");
-            let details: Details = gridlog_machine::codec::decode(Packed(value).details())
+            let details: Details = gridlog_machine::codec::decode(note.details())
                 .expect("only sound details are stored");
             let path = String::from_utf8_lossy(&details.data).into_owned();
             bytes += path.len();
             page.entries.push(TrashEntry {
-                id: note.id,
+                id,
                 path,
                 kind,
                 size,
-                deleted_ms: note.ctime_ms,
+                deleted_ms: note.unpack().ctime_ms,
             });
+        }
+        Ok(Answer::Trash(page))
+    }
+
+    /// Reads the notes in the order of their IDs, unless too many have expired.
+    fn ids_in_order(&self, trash: DirectoryId, wanted: Wanted) -> Option<Vec<u64>> {
+        let (start, mut ids, mut skipped) = (note_name(wanted.first_id), Vec::new(), 0);
+        _ = self.store.directory(trash).entries.scan_from(start.as_bytes(), |name, value| {
+            if name[0] != b'n' || ids.len() == wanted.count || skipped > MOST_SKIPPED_NOTES {
+                return Break(());
+            }
+            match Packed(value).unpack() {
+                note if note.mtime_ms < wanted.since_ms => skipped += 1,
+                note => ids.push(note.id),
+            }
             Continue(())
         });
-        Ok(Answer::Trash(page))
+        work::report(skipped * SKIPPED_NOTE_NS);
+        (skipped <= MOST_SKIPPED_NOTES).then_some(ids)
+    }
+
+    /// Reads all the entries that have not expired, unless they are too many.
+    fn ids_by_age(&self, trash: DirectoryId, wanted: Wanted) -> Option<Vec<u64>> {
+        let (start, mut ids) = (format!("q{:016x}", wanted.since_ms), Vec::new());
+        let scan = self.store.directory(trash).entries.scan_from(start.as_bytes(), |_, value| {
+            ids.push(Packed(value).unpack().id);
+            if ids.len() as u64 > MOST_SKIPPED_NOTES { Break(()) } else { Continue(()) }
+        });
+        work::report(ids.len() as u64 * SKIPPED_NOTE_NS);
+        scan.continue_value()?;
+        ids.retain(|&id| id >= wanted.first_id);
+        ids.sort_unstable();
+        Some(ids)
     }
 
     /// The home partition's share of a `trash_set` that keeps something. What has expired stays so.
     pub(super) fn open_trash(&mut self, at: Moment, trash: &str, keep_ms: u64) {
         let (path, old) = (Path::of_stored(trash), self.hidden_record(trash));
-        let expired_before = |old: &Record| (at.log_ms + 1).saturating_sub(old.mtime_ms);
         let record = Record {
             mtime_ms: keep_ms,
-            ctime_ms: old.as_ref().map_or(0, |old| old.ctime_ms.max(expired_before(old))),
+            ctime_ms: old.as_ref().map_or(0, |old| expired_before_ms(old, at.log_ms)),
             ..Record::blank(Kind::Directory, old.as_ref().map_or(at.position.0, |old| old.id))
         };
         self.set_entry(path, Some(&record));
@@ -273,12 +309,7 @@ impl Namespace {
         self.remove_notes(trash, id);
         let arrived = arrival_path(trash);
         self.rename_in_place(Path::of_stored(&arrived), Path::of_stored(&name).name());
-        // The delete has had every lease's token, or has broken it, so none may come back.
-        if let Ok(top) = self.store.resolve(Path::of_stored(&name))
-            && !format_4::governs(at)
-        {
-            self.store.end_leases_below(top);
-        }
+        self.end_leases_below(at, Path::of_stored(&name));
         if self.hidden_record(trash).is_none_or(|it| it.is_placeholder()) {
             return;
         }
@@ -293,7 +324,16 @@ impl Namespace {
         let (queued, note) = (note(None), note(Some(path.as_str().as_bytes())));
         self.set_entry(Path::of_stored(&format!("{trash}/{}", note_name(id))), Some(&note));
         self.set_entry(Path::of_stored(&queue_path(trash, &note)), Some(&queued));
-        self.expire_a_few(at, trash);
+    }
+
+    /// A delete has had every lease's token, or has broken it, so none may come back. An undelete does this
+    /// too, since format 4 left the leases in a trash.
+    pub(super) fn end_leases_below(&mut self, at: Moment, path: Path<'_>) {
+        if let Ok(top) = self.store.resolve(path)
+            && !format_4::governs(at)
+        {
+            self.store.end_leases_below(top);
+        }
     }
 
     /// Makes way for another file with this ID. The one that is there keeps its record.

@@ -4,9 +4,10 @@
 //! directory by its place in the table, and so the rename of a directory does not touch it.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow::{self, Break, Continue};
 
-use gridlog_machine::alteration;
 use gridlog_machine::checked::checksum;
+use gridlog_machine::{alteration, work};
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -14,6 +15,18 @@ use super::{DirectoryId, Grant, Packed, Record, Store};
 
 /// A chunk that grows to this is split.
 const CHUNK_ENTRIES: usize = 32;
+
+/// What a search for a lease is charged for each directory above its file.
+const ANCESTOR_NS: u64 = 30;
+
+/// What [`Store::find_grant_below`] has seen.
+pub struct GrantSearch {
+    /// The end of the first wanted grant.
+    pub ends_ms: Option<u64>,
+    pub examined: usize,
+    /// Whether it is sure to have seen every grant.
+    pub is_complete: bool,
+}
 
 /// A token and an ID.
 type Key = (u64, u64);
@@ -60,6 +73,7 @@ impl Leased {
 #[derive(Clone, Default)]
 pub struct LeaseIndex {
     chunks: Arc<BTreeMap<Key, Arc<Vec<Leased>>>>,
+    count: u64,
     pub bytes: u64,
 }
 
@@ -110,10 +124,12 @@ impl LeaseIndex {
     fn replace(&mut self, parent: DirectoryId, name: &[u8], old: Option<Key>, new: Option<Key>) {
         if let Some(key) = old.filter(|_| old != new) {
             self.take(key, parent, name);
+            self.count -= 1;
             self.bytes -= bytes_with(name);
         }
         if let Some(key) = new.filter(|_| old != new) {
             self.put(Leased::new(key, parent, name));
+            self.count += 1;
             self.bytes += bytes_with(name);
         }
     }
@@ -161,7 +177,8 @@ impl LeaseIndex {
 }
 
 impl Store {
-    /// The path of the file in `volume` that has this lease, unless that is longer than `most_bytes`.
+    /// The path of the file in `volume` that has this lease. If that is longer than `most_bytes`, it gives
+    /// `/{volume}/..`, so that a write to it is refused as invalid, and the lease is not taken for lost.
     pub fn find_lease(
         &self,
         volume: &str,
@@ -172,48 +189,72 @@ impl Store {
         let (first, last) = ((token, id.unwrap_or(0)), (token, id.unwrap_or(u64::MAX)));
         self.leases.from(first).take_while(|it| it.key <= last).find_map(|leased| {
             let above =
-                self.upwards(leased.parent, DirectoryId::ROOT).map(|it| it.checked().name());
-            let mut bytes = 0;
-            let names =
-                Vec::from_iter([&*leased.name].into_iter().chain(above).take_while(|name| {
-                    bytes += 1 + name.len();
-                    bytes <= most_bytes
-                }));
-            let parts =
-                names.iter().rev().flat_map(|name| ["/".into(), String::from_utf8_lossy(name)]);
-            (bytes <= most_bytes && names.last() == Some(&volume.as_bytes()))
-                .then(|| parts.collect())
+                || self.upwards(leased.parent, DirectoryId::ROOT).map(|it| it.checked().name());
+            let (mut bytes, mut top) = (1 + leased.name.len(), None);
+            for name in above() {
+                work::report(ANCESTOR_NS);
+                (bytes, top) = (bytes + 1 + name.len(), Some(name));
+            }
+            (top == Some(volume.as_bytes())).then(|| match bytes <= most_bytes {
+                true => self.path_of_entry(leased.parent, &leased.name),
+                false => format!("/{volume}/.."),
+            })
         })
     }
 
-    /// The grants of the files below a directory, in no order.
-    pub fn grants_below(&self, top: DirectoryId) -> Vec<Grant> {
-        let files = self.leased_below(top).into_iter();
-        files.filter_map(|(parent, name)| self.get(parent, &name)?.unpack().grant).collect()
+    /// Looks below a directory for a grant that `is_wanted`, among at most about `most` entries.
+    pub fn find_grant_below(
+        &self,
+        top: DirectoryId,
+        most: usize,
+        is_wanted: impl Fn(&Grant) -> bool,
+    ) -> GrantSearch {
+        let (mut examined, mut ends_ms) = (0, None);
+        let scan = self.scan_for_leases(top, |_, _, grant| {
+            examined += 1;
+            ends_ms = ends_ms.max(grant.filter(&is_wanted).map(|it| it.ends_ms));
+            if ends_ms.is_some() || examined > most { Break(()) } else { Continue(()) }
+        });
+        GrantSearch { ends_ms, examined, is_complete: scan.is_continue() }
     }
 
     pub fn end_leases_below(&mut self, top: DirectoryId) {
-        for (parent, name) in self.leased_below(top) {
+        let mut leased = Vec::new();
+        _ = self.scan_for_leases(top, |parent, name, grant| {
+            leased.extend(grant.map(|_| (parent, String::from_utf8_lossy(name).into_owned())));
+            Continue(())
+        });
+        for (parent, name) in leased {
             let place = self.place(parent, &name);
             let ended = place.record().map(|file| Record { grant: None, ..file.clone() });
             self.set_uncharged(&place, ended.as_ref());
         }
     }
 
-    /// The parent and the name of each file below a directory that has a grant. It reads the subtree or
-    /// the index, whichever is smaller.
-    fn leased_below(&self, top: DirectoryId) -> Vec<(DirectoryId, String)> {
-        let located = |parent, name: &[u8]| (parent, String::from_utf8_lossy(name).into_owned());
-        if self.directory(top).used.names < self.leases.bytes / bytes_with(&[]) {
-            let mut found = Vec::new();
-            self.for_each_entry_below(top, |parent, name, it| {
-                found.extend(it.grant.map(|_| located(parent, name)))
-            });
-            return found;
+    /// Reads a subtree or the index, whichever is smaller. It gives `visit` the parent and the name of each
+    /// entry that it examines, and its grant if it is below `top`.
+    ///
+    /// Every replica visits the same entries before it stops. The index is read from its newest lease,
+    /// which is the likeliest to live.
+    fn scan_for_leases(
+        &self,
+        top: DirectoryId,
+        mut visit: impl FnMut(DirectoryId, &[u8], Option<Grant>) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        let grant_of = |it: Packed<'_>| it.has_grant().then(|| it.unpack().grant).flatten();
+        if self.directory(top).used.names < self.leases.count {
+            let mut waiting = vec![top];
+            while let Some(parent) = waiting.pop() {
+                self.directory(parent).entries.scan_from(b"", |name, value| {
+                    waiting.extend(Packed(value).contents());
+                    visit(parent, name, grant_of(Packed(value)))
+                })?;
+            }
+            return Continue(());
         }
         // Remembering each directory keeps many leases in a deep tree from costing their product.
         let mut known = foldhash::HashMap::from_iter([(DirectoryId::ROOT.0, false), (top.0, true)]);
-        let is_below = |leased: &&Leased| {
+        let mut is_below = |leased: &Leased| {
             let (mut id, mut passed) = (leased.parent, Vec::new());
             for directory in self.upwards(id, DirectoryId::ROOT) {
                 if known.contains_key(&id.0) {
@@ -225,11 +266,21 @@ impl Store {
             known.extend(passed.into_iter().map(|id| (id, is_below)));
             is_below
         };
-        self.leases
-            .from(Key::default())
-            .filter(is_below)
-            .map(|it| located(it.parent, &it.name))
-            .collect()
+        // Entries with one key are in no order, so the scan does not stop among them.
+        let chunks = self.leases.chunks.values();
+        for namesakes in chunks.flat_map(|it| it.chunk_by(|a, b| a.key == b.key)).rev() {
+            let mut has_stopped = false;
+            for leased @ Leased { parent, name, .. } in namesakes {
+                leased.check();
+                let stored = is_below(leased).then(|| self.directory(*parent).entries.get(name));
+                let grant = stored.flatten().and_then(|it| grant_of(Packed(it)));
+                has_stopped |= visit(*parent, name, grant).is_break();
+            }
+            if has_stopped {
+                return Break(());
+            }
+        }
+        Continue(())
     }
 
     /// Follows a compaction, which has moved the directories from the index `kept` on to `new_places`.
@@ -247,11 +298,13 @@ impl Store {
     /// Whether each entry of the index leads to its record.
     pub(super) fn are_leases_sound(&self) -> bool {
         let mut all = self.leases.chunks.values().flat_map(|chunk| chunk.iter());
-        all.all(|&Leased { key, parent, ref name, .. }| {
-            let directory =
-                ((parent.0 as usize) < self.directories.len()).then(|| self.directory(parent));
-            directory.and_then(|it| key_of(&Packed(it.entries.get(name)?).unpack())) == Some(key)
-        })
+        all.clone().count() as u64 == self.leases.count
+            && all.all(|&Leased { key, parent, ref name, .. }| {
+                let directory =
+                    ((parent.0 as usize) < self.directories.len()).then(|| self.directory(parent));
+                directory.and_then(|it| key_of(&Packed(it.entries.get(name)?).unpack()))
+                    == Some(key)
+            })
     }
 }
 
@@ -286,6 +339,7 @@ mod tests {
         for id in ids {
             let path = stays(id).then(|| format!("/v/{id}/f"));
             assert_eq!(store.find_lease("v", id / 2, Some(id), 100), path);
+            assert_eq!(store.find_lease("v", id / 2, Some(id), 5), path.map(|_| "/v/..".into()));
             assert_eq!(store.find_lease("w", id / 2, None, 100), None);
         }
     }

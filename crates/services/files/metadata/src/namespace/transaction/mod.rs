@@ -121,6 +121,7 @@ impl<'a> Request<'a> {
         if format_3::governs(at) {
             format_3::check_is_known(op, options).map_err(Reply::Err)?;
         }
+        format_4::check_is_known(at.format, &op).map_err(Reply::Err)?;
         format_4::check_is_meant(at, options).map_err(Reply::Redirect)?;
         match is_compound(&op) || options.may_trash {
             true if op.width() > at.width => Err(Reply::Err(Error::Invalid)),

@@ -109,7 +109,7 @@ pub enum Fact<'a> {
     KeepsOverwrites,
     /// From the home partition of a volume that is to be deleted: when the last entry of its trash expires.
     TrashExpiry(u64),
-    /// From any holder: the latest end of the leases below the target that a recursive delete may not end.
+    /// From any holder: the end of a live lease below the target that a recursive delete may not end.
     LeasedUntil(u64),
     /// From anybody: it has files that the volume's collector has yet to erase.
     OwesFiles,
@@ -119,6 +119,8 @@ pub enum Fact<'a> {
     Legs(#[serde(borrow)] Legs<'a>),
     /// From a stopped partition: it would queue a file that the rename replaces.
     KeepsReplaced,
+    /// From any holder: it has stopped looking for leases below the target, at a live one or at its limit.
+    UnreadLeases,
 }
 
 impl Fact<'_> {
@@ -420,6 +422,7 @@ pub struct Evidence<'a> {
     pub keeps_replaced: bool,
     trash_expiry_ms: u64,
     pub leased_until_ms: Option<u64>,
+    pub has_unread_leases: bool,
     pub owes_files: bool,
     /// For a leg of an exchange: the entry that leaves the target's name.
     pub exchanged: Option<Found>,
@@ -537,6 +540,7 @@ impl<'a> Evidence<'a> {
                     self.leased_until_ms = self.leased_until_ms.max(Some(log_ms))
                 }
                 Fact::KeepsReplaced => self.keeps_replaced = true,
+                Fact::UnreadLeases => self.has_unread_leases = true,
                 Fact::OwesFiles => self.owes_files = true,
                 Fact::DefersLegs => self.deferring.push(voter),
                 Fact::Legs(legs) => {

@@ -111,6 +111,17 @@ fn a_former_holder_is_asked_until_its_files_have_been_forgotten() {
 }
 
 #[test]
+fn a_forced_end_of_collection_needs_a_former_holder_that_has_dead_files() {
+    let (mut service, _) = collecting(&["/v/x"]);
+    service.run(delete("/v/x")).unwrap();
+    service.transfer("/v", "m", None, A);
+    let without_source = service.begin(&[home(), A], FORCED_OFF);
+    assert_eq!(service.finish(without_source), redirect(Redirect::NeedsHolders));
+    service.run(FORCED_OFF).unwrap();
+    assert_eq!(service.partition(B).size_bytes(), 0);
+}
+
+#[test]
 fn overwritten_data_is_reported_only_on_request() {
     let (mut service, ids) = collecting(&["/v/a"]);
     let write = |data| {

@@ -41,6 +41,14 @@ fn the_repair_costs_a_volume_without_a_trash_one_transaction_even_across_restart
 }
 
 #[test]
+fn a_repeated_split_spares_the_first_delete_its_transaction() {
+    let mut service = old_service();
+    service.at.format = LogFormat::V5;
+    let split = service.begin(&[home(), A], Op::Split { path: "/v", most_split_directories: 0 });
+    assert_eq!((service.finish(split), service.cost_of(delete("/v/file"))), (DONE, (0, 0)));
+}
+
+#[test]
 fn deletes_and_the_end_of_collection_are_refused_for_less() {
     let mut service = old_service();
     service.acquire("/v/dir/f", 1000).unwrap();
@@ -95,4 +103,37 @@ fn an_atomic_import_locks_nothing_before_format_4() {
     let mut command = codec::encode(&gridlog_metadata::ImportBatch::new("/v").op());
     Options { is_atomic: true, ..Options::default() }.append_to(&mut command);
     assert_eq!([LogFormat::V3, LogFormat::V4].map(|it| locked_ranges(it, &command)), [0, 1]);
+}
+
+#[test]
+fn a_lease_that_went_to_the_trash_comes_back_only_in_format_4() {
+    for format in [LogFormat::V4, LogFormat::V5] {
+        let mut service = old_service();
+        let id = service.stat("/v/dir").unwrap().id;
+        service.keep(60);
+        service.acquire("/v/dir/f", 1000).and(service.run(delete_all("/v/dir"))).unwrap();
+        service.at.format = format;
+        service.run(Op::Undelete { to: "/v/dir", id }).unwrap();
+        assert_eq!(service.stat("/v/dir/f").unwrap().lease.is_some(), format == LogFormat::V4);
+    }
+}
+
+#[test]
+fn a_write_follows_a_lease_beyond_the_longest_path_from_format_5_on() {
+    let (mut service, deep) = (old_service(), format!("/v{}", "/a".repeat(2046)));
+    let token = service.acquire("/v/dir/f", 1000).unwrap();
+    service.run(Op::MakeAll { path: &deep, fields: Fields::default() }).unwrap();
+    service.run(rename("/v/dir", &format!("{deep}/d"))).unwrap();
+    let find = Op::FindLease { path: "/v", lease: HeldLease { token, id: None }, among: None };
+    let Reply::Ok(Answer::Located { path: Some(path), .. }) = &service.send_to(A, find) else {
+        panic!("the lease was not found")
+    };
+    let release = Op::LeaseRelease { path, token }.following(None).unwrap();
+    assert_eq!(locked_ranges(LogFormat::V4, &codec::encode(&release)), 0);
+    for (format, reply) in [(LogFormat::V4, Reply::Err(Error::Invalid)), (LogFormat::V5, DONE)] {
+        service.at.format = format;
+        for route in [Route::One(home()), Route::many([home(), A])] {
+            assert_eq!(service.clone().follow(release, route), reply);
+        }
+    }
 }

@@ -1,5 +1,7 @@
 //! A recursive delete ends only the leases that it names.
 
+use gridlog_machine::parts::Costs;
+
 use super::*;
 
 const DONE: Outcome = Ok(Answer::Done);
@@ -62,4 +64,55 @@ fn no_lease_comes_back_from_a_trash() {
         service.run(Op::Undelete { to: "/v/d", id }).unwrap();
         assert_eq!(service.run(delete_all("/v/d")), DONE);
     });
+}
+
+/// `/v/d`, which `A` owns, has so many files, each with a lease of 100 ms.
+fn many_leases(count: usize) -> Service {
+    let mut service = spread(&["/v/d/"]);
+    service.log.is_checked = false;
+    for path in (0..count).map(|number| format!("/v/d/{number}")) {
+        service.run(create(&path, 0)).and(service.acquire(&path, 100)).unwrap();
+    }
+    service
+}
+
+#[test]
+fn a_recursive_delete_stops_at_a_live_lease_and_is_charged_for_those_that_it_passes() {
+    let work = |count, wait_ms| {
+        let mut service = many_leases(count);
+        service.at.log_ms += wait_ms;
+        let alone = service.send_to(A, delete_all("/v/d"));
+        assert_eq!(alone == Reply::Err(Error::LeaseHeld), wait_ms == 0);
+        let undecided = service.begin(&[A], delete_all("/v/d"));
+        service.cast_votes(undecided).map(Namespace::extra_work).sum::<usize>()
+    };
+    assert_eq!(work(1000, 0), work(1, 0));
+    assert!(work(1000, 101) > 500 * work(1, 0));
+}
+
+#[test]
+fn a_lease_that_runs_out_during_a_delete_hides_no_other() {
+    for long in ["/v/d/0", "/v/d/1"] {
+        let mut service = many_leases(2);
+        let token = service.stat(long).unwrap().lease.unwrap().token;
+        service.run(Op::LeaseRenew { path: long, token, ttl_ms: Some(9000) }).unwrap();
+        let undecided = service.begin(&[A], delete_all("/v/d"));
+        service.at.log_ms += 101;
+        assert!([redirect(Redirect::Busy), HELD.into()].contains(&service.finish(undecided)));
+        assert_eq!(service.run(delete_all("/v/d")), HELD);
+    }
+}
+
+#[test]
+fn an_old_lease_behind_many_that_have_run_out_keeps_its_directory_from_the_trash() {
+    let mut service = many_leases(1000);
+    service.transfer("/v", "", Some("m"), home());
+    service.keep(60);
+    let token = service.stat("/v/d/0").unwrap().lease.unwrap().token;
+    service.run(Op::LeaseRenew { path: "/v/d/0", token, ttl_ms: Some(200) }).unwrap();
+    for expected in [HELD, DONE] {
+        service.at.log_ms += 101;
+        assert_eq!(service.send_to(home(), delete_all("/v/d")), redirect(Redirect::NeedsHome));
+        assert_eq!(service.run(delete_all("/v/d")), expected);
+    }
 }

@@ -99,6 +99,34 @@ fn a_split_directory_comes_back_whole_or_expires_in_all_its_holders() {
 }
 
 #[test]
+fn an_undelete_needs_only_its_own_holders_and_a_new_term_needs_none() {
+    let mut service = spread(&["/v/d/", "/v/e/"]);
+    let id = service.stat("/v/d").unwrap().id;
+    let term = |keep_s| Op::TrashSet { path: "/v", keep_s };
+    assert_eq!(service.send_to(home(), term(60)), redirect(Redirect::NeedsHolders));
+    service.keep(60);
+    for (path, holder) in [("/v/d", B), ("/v/e", C)] {
+        service.split(path);
+        service.transfer(path, "", None, holder);
+        service.run(delete_all(path)).unwrap();
+    }
+    let holders = service.ask_home(Op::TrashHolders { path: "/v", id });
+    assert_eq!(holders, Answer::Holders(vec![B, home()]));
+    let undelete = service.begin(&[home(), B], Op::Undelete { to: "/v/z", id });
+    assert!(matches!(service.finish(undelete), Reply::Ok(_)));
+
+    for (format, reply) in
+        [(LogFormat::V4, redirect(Redirect::NeedsHolders)), (LogFormat::V5, DONE)]
+    {
+        service.at.format = format;
+        assert_eq!(service.send_to(home(), term(1)), reply);
+    }
+    service.at.log_ms += 1000;
+    service.reap();
+    assert_eq!(service.partition(C).size_bytes(), 0);
+}
+
+#[test]
 fn a_new_holder_keeps_what_it_deletes_or_replaces() {
     let mut service = spread(&["/v/x", "/v/y", "/v/z"]);
     service.keep(60);
@@ -152,6 +180,40 @@ fn steady_deletes_keep_a_trash_from_growing_even_without_the_reaper() {
         sizes.push(service.bytes());
     }
     assert!(sizes[199] < 2 * sizes[10] && service.trash().len() == 10, "{sizes:?}");
+}
+
+fn delete_a_split_directory(service: &mut Service) {
+    service.run(mkdir("/v/d")).and(service.run(create("/v/d/f", 1))).unwrap();
+    service.split("/v/d");
+    service.run(delete_all("/v/d")).unwrap();
+}
+
+#[test]
+fn split_directories_expire_as_fast_as_they_are_deleted_however_many_share_a_trip() {
+    let (mut service, mut sizes) = (spread(&[]), Vec::new());
+    service.log.is_checked = false;
+    service.keep(1);
+    for _ in 0..20 {
+        service.at.log_ms += 1000;
+        (0..100).for_each(|_| delete_a_split_directory(&mut service));
+        service.log_all_submitted();
+        sizes.push(service.bytes());
+    }
+    assert!(sizes[19] < 2 * sizes[1], "{sizes:?}");
+}
+
+#[test]
+fn a_step_of_the_reaper_takes_several_split_directories_from_format_5_on() {
+    for (format, messages) in [(LogFormat::V4, 2), (LogFormat::V5, 10)] {
+        let mut service = spread(&[]);
+        service.keep(1);
+        (0..10).for_each(|_| delete_a_split_directory(&mut service));
+        (service.at.format, service.at.log_ms) = (format, 1000);
+        service.send(Route::many([home()]), false, &codec::encode(&Op::Reap));
+        service.deliver_next();
+        assert_eq!(service.log.messages.len(), messages);
+        service.assert_idle();
+    }
 }
 
 #[test]
@@ -209,8 +271,8 @@ fn a_volume_that_has_been_emptied_into_its_trash_stays_until_the_last_entry_expi
     }
 }
 
-/// What a list is charged in a trash with so many expired entries that have not been freed, and live ones.
-fn work_of_a_list(expired: usize, live: usize) -> u64 {
+/// A trash with so many expired entries that have not been freed, and live ones.
+fn partly_expired(expired: usize, live: usize) -> Service {
     let mut service = Service::with(&["/v/"]);
     service.log.is_checked = false;
     service.keep(3600);
@@ -222,6 +284,12 @@ fn work_of_a_list(expired: usize, live: usize) -> u64 {
         }
     }
     service.at.log_ms += 3_550_000;
+    service
+}
+
+/// What a list of such a trash is charged.
+fn work_of_a_list(expired: usize, live: usize) -> u64 {
+    let mut service = partly_expired(expired, live);
     let list = codec::encode(&Op::TrashList { path: "/v", after: None, limit: None });
     let (log_ms, mut result) = (service.at.log_ms, Vec::new());
     gridlog_machine::work::take();
@@ -242,9 +310,24 @@ fn a_list_of_a_trash_that_has_wholly_expired_passes_no_entry() {
 }
 
 #[test]
-#[should_panic(expected = "expired-trash-stalls-a-lane")]
 fn one_list_passes_a_bounded_number_of_expired_entries() {
-    assert!(work_of_a_list(40_000, 1) <= work_of_a_list(20_000, 1), "expired-trash-stalls-a-lane");
+    assert!(work_of_a_list(40_000, 1) <= work_of_a_list(20_000, 1));
+}
+
+#[test]
+fn a_list_waits_for_the_reaper_only_if_live_and_expired_entries_are_both_many() {
+    let list = |after| Op::TrashList { path: "/v", after, limit: None };
+    let mut service = partly_expired(20_000, 1500);
+    let mut reaped = service.clone();
+    reaped.reap();
+    let Ok(Answer::Trash(first)) = reaped.run(list(None)) else { panic!() };
+    for after in [None, first.entries.last().map(|it| it.id)] {
+        assert_eq!(service.run(list(after)), reaped.run(list(after)));
+    }
+    let mut service = partly_expired(20_000, 20_000);
+    assert_eq!(service.send_to(home(), list(None)), redirect(Redirect::Busy));
+    service.reap();
+    assert_eq!(service.trash().len(), 1000);
 }
 
 #[test]

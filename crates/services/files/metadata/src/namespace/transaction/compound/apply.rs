@@ -96,12 +96,14 @@ impl Namespace {
             StepEffect::Trash { dropped, replacement } => {
                 self.apply_rename(&dropped, actions)?;
                 self.file_in_trash(at, trash, dropped.moved.source.record.id, step.to);
+                self.expire_a_few(at, trash, dropped.moved.source.record.id, actions);
                 replacement.iter().try_for_each(|effect| self.apply_rename(effect, actions))?;
             }
             StepEffect::Exchange([there, back]) => self.exchange(&there, &back, actions)?,
             StepEffect::Undelete(effect, id) => {
                 self.apply_rename(&effect, actions)?;
                 self.remove_notes(trash, id);
+                self.end_leases_below(at, step.to);
             }
             StepEffect::Bury { .. } => {
                 self.bury(at, step.path, actions);

@@ -274,7 +274,12 @@ impl<'a> Case<'a> {
             return Err(Error::LeaseHeld.into());
         }
         let weight = found.weight()?;
-        growth.lose(path, weight);
+        match self.legs[0].has_unread_leases {
+            true if self.whole.participants.is_empty() => return Err(Redirect::NeedsHome.into()),
+            // The lease at which a holder stopped has run out since it voted.
+            true => return Err(Redirect::Busy.into()),
+            false => growth.lose(path, weight),
+        }
         let effect = match self.to_trash(growth)? {
             Some(dropped) => StepEffect::Trash { dropped, replacement: None },
             None => StepEffect::Bury { id: found.record.id, entries: weight.names },

@@ -12,6 +12,7 @@ use serde_bytes::Bytes;
 use super::room::Above;
 use super::{Compound, Step};
 use crate::api::{EndedLeases, MAX_CARRIED_BYTES, Op, partition_of};
+use crate::namespace::reaper::FREED_AT_ONCE;
 use crate::namespace::rename::Rename;
 use crate::namespace::transaction::rename::{ENTRY_BYTES, is_paced};
 use crate::namespace::transaction::votes::{
@@ -29,6 +30,11 @@ const MAX_LEG_BYTES: usize = MAX_VOTE_BYTES / 4 * 3;
 /// So many participants can each state their legs in a later vote, and leave one for each home's grant. The
 /// footprint of a wider transaction, which every participant counts, covers its records.
 const MOST_DEFERRING: usize = MAX_LATER_VOTES - 2;
+/// A recursive delete that must examine more entries for leases is a transaction, since only a vote is charged
+/// for its work.
+const MOST_EXAMINED_ALONE: usize = FREED_AT_ONCE as usize;
+/// The [work](Fact::Work) of examining one of those.
+const EXAMINED_ENTRY_WORK: usize = 16;
 
 /// The legs of which a participant knows anything, by their numbers, each with an ordinary vote.
 pub type Legs<'a> = Vec<(u8, &'a Bytes)>;
@@ -99,7 +105,7 @@ impl Namespace {
         let mut legs = Vec::new();
         for step in &compound.steps {
             legs.extend(self.state_step(step, &mut voter));
-            self.report_on_step(step, &compound.trash, transaction, &mut report);
+            self.report_on_step(step, &compound.trash, &voter, &mut report);
         }
         if compound.steps.iter().any(|step| self.would_trash(&step.op)) {
             vote.say(Fact::WouldTrash);
@@ -162,17 +168,22 @@ impl Namespace {
     }
 
     /// States what the step would destroy here without having asked to.
-    fn state_objections(&self, step: &Step<'_>, leg: &mut Statement) {
+    fn state_objections(&self, step: &Step<'_>, voter: &Voter<'_>, leg: &mut Statement) {
         match (step.op, step.op.ended_leases()) {
             (_, EndedLeases::All) => {}
             (Op::RemoveAll { .. } | Op::RemoveLeased { .. }, ended) => {
                 let Ok(top) = self.store.resolve(step.path) else { return };
-                let (grants, is_ended) = (self.store.grants_below(top), ended.matcher());
-                let others = grants.iter().filter(|grant| !is_ended(grant.token));
-                others
-                    .map(|grant| grant.ends_ms)
-                    .max()
-                    .inspect(|&it| leg.say(Fact::LeasedUntil(it)));
+                let is_alone = voter.transaction.participants.is_empty();
+                let most = if is_alone { MOST_EXAMINED_ALONE } else { usize::MAX };
+                let is_ended = ended.matcher();
+                let search = self.store.find_grant_below(top, most, |grant| {
+                    grant.ends_ms >= voter.at.log_ms && !is_ended(grant.token)
+                });
+                leg.say(Fact::Work(EXAMINED_ENTRY_WORK * search.examined));
+                search.ends_ms.inspect(|&it| leg.say(Fact::LeasedUntil(it)));
+                if !search.is_complete {
+                    leg.say(Fact::UnreadLeases);
+                }
             }
             (Op::CollectSet { collection: None, .. }, _) if self.owes_files(step.path.name()) => {
                 leg.say(Fact::OwesFiles);
@@ -215,7 +226,7 @@ impl Namespace {
                     self.state_end((End::Target, step.path), keeps_record, voter, &mut first);
                 voter.owns_everything &= place.is_some() || step.is_check();
                 if !format_4::governs(voter.at) {
-                    self.state_objections(step, &mut first);
+                    self.state_objections(step, voter, &mut first);
                 }
             }
         }
@@ -276,7 +287,7 @@ impl Namespace {
         &self,
         step: &Step<'_>,
         trash: &str,
-        transaction: &Transaction,
+        &Voter { at, transaction, .. }: &Voter<'_>,
         report: &mut Report,
     ) {
         match step.op {
@@ -288,11 +299,14 @@ impl Namespace {
                 });
                 report.existing_depth = Some(directories.count());
             }
+            // Only the home partition knows the term, so even the widest trash can be made to expire.
+            Op::TrashSet { keep_s: 1.., .. }
+                if !format_4::governs(at) && self.hidden_record(trash).is_some() => {}
             _ if step.needs_whole_trash() => {
                 let present =
                     BTreeSet::from_iter(transaction.participants.iter().chain([&self.partition]));
                 let mut needed = self.holders_with_trash(step.path.name());
-                if let Op::CollectSet { .. } = step.op {
+                if let Op::CollectSet { .. } = step.op.general() {
                     needed.extend(self.sources_of(step.path.name()));
                 }
                 report.lacks_holders = needed.iter().any(|holder| !present.contains(holder));
