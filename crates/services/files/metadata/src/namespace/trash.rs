@@ -41,6 +41,8 @@ pub const NOTES: Usage = Usage { names: 2, bytes: 0 };
 pub const NOTE_VERSION: u64 = MAX_NUMBER;
 /// What a list is charged for each entry that has expired and has yet to be freed. Its answer does not show those.
 const SKIPPED_NOTE_NS: u64 = 100;
+/// What a list is charged for the 65 searches of [`Namespace::last_expiry_ms`].
+const LAST_EXPIRY_NS: u64 = 65 * SKIPPED_NOTE_NS;
 /// A list passes at most this many notes in each of their two orders.
 const MOST_SKIPPED_NOTES: u64 = 16_384;
 
@@ -214,6 +216,10 @@ impl Namespace {
         let directory = self.known_directory(Path::of_stored(&path));
         let limit = limit.map_or(MAX_PAGE_ENTRIES, |limit| limit.min(MAX_PAGE_ENTRIES)) as usize;
         let mut page = TrashPage { keep_s: trash.mtime_ms / 1000, ..TrashPage::default() };
+        work::report(LAST_EXPIRY_NS);
+        if self.last_expiry_ms(volume.name()) <= Some(log_ms) {
+            return Ok(Answer::Trash(page));
+        }
         let since_ms = expired_before_ms(&trash, log_ms);
         let wanted = Wanted { first_id: after.map_or(0, |id| id + 1), since_ms, count: limit + 1 };
         let ids =
