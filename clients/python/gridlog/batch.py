@@ -4,7 +4,8 @@ import asyncio
 import inspect
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections import deque
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -29,6 +30,8 @@ class Batch:
         self._planned: list[Planned] = []
         # When a call of the present run last had an answer.
         self._answered_at = -math.inf
+        # When the calls that had not begun were reordered by `_interleave`.
+        self._interleaved_at = math.inf
 
     def __getattr__(self, name: str) -> Callable[..., None]:
         operation = getattr(Operations, name, None)
@@ -48,22 +51,27 @@ class Batch:
 
         If any fail, it raises an `ExceptionGroup` once all have ended. With `return_errors`, each
         exception takes its answer's place instead. Once calls run out of time and none is answered,
-        those that have not begun fail as `Unavailable`.
+        it tries a sample of the rest. If those fare no better, the others fail as `Unavailable`.
         """
         planned, self._planned, self._answered_at = self._planned, [], -math.inf
         answers: list[Any] = [None] * len(planned)
+        calls, self._interleaved_at = deque(enumerate(planned)), math.inf
 
         async def make_all() -> None:
-            calls, workers = enumerate(planned), range(min(len(planned), CALLS_IN_FLIGHT))
+            workers = range(min(len(planned), CALLS_IN_FLIGHT))
             await asyncio.gather(*(self._make(calls, answers) for _ in workers))
 
         _run_in_new_loop(make_all)
+        cause = next((it for it in answers if isinstance(it, PASSING)), None)
+        for index, _ in calls:
+            answers[index] = errors.Unavailable(f"not sent, after: {cause}")
         if not return_errors and (failed := [it for it in answers if isinstance(it, Exception)]):
             raise ExceptionGroup(f"{len(failed)} of {len(answers)} calls have failed", failed)
         return answers
 
-    async def _make(self, calls: Iterator[tuple[int, Planned]], answers: list[Any]) -> None:
-        for index, (operation, args, options) in calls:
+    async def _make(self, calls: deque[tuple[int, Planned]], answers: list[Any]) -> None:
+        while calls:
+            index, (operation, args, options) = calls.popleft()
             began = time.monotonic()
             try:
                 answers[index] = await operation(self._operations, *args, **options)
@@ -75,8 +83,19 @@ class Batch:
                 self._answered_at = now
             # An answer from shortly before it began counts too: it may have taken the last free worker.
             elif now - self._answered_at > 2 * (now - began):
-                for later, _ in calls:
-                    answers[later] = errors.Unavailable(f"not sent, after: {answers[index]}")
+                if began >= self._interleaved_at:
+                    return
+                if self._interleaved_at == math.inf:
+                    self._interleaved_at = now
+                    _interleave(calls)
+
+
+def _interleave(calls: deque[tuple[int, Planned]]) -> None:
+    """Makes each window of calls an even sample, since neighbours often need the same dead shard."""
+    ordered, windows = list(calls), math.ceil(len(calls) / CALLS_IN_FLIGHT)
+    calls.clear()
+    for window in range(windows):
+        calls.extend(ordered[window::windows])
 
 
 def _run_in_new_loop(main: Callable[[], Any]) -> None:

@@ -53,7 +53,7 @@ def test_a_batch_gives_each_call_its_own_answer_or_error(files):
     assert batch.run() == []
 
 
-def test_a_batch_for_gateways_that_are_down_ends_after_one_timeout(cluster, files):
+def test_a_batch_for_gateways_that_are_down_does_not_wait_for_every_call(cluster, files):
     for gateway in cluster.gateways:
         gateway.kill()
         gateway.wait()
