@@ -1,6 +1,5 @@
 use std::io::{self, Write};
 
-use anyhow::bail;
 use gridlog_cluster::stock;
 use gridlog_kv::{Answer, MAX_ENTRY_BYTES, Op, partition_of};
 
@@ -44,8 +43,13 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     match Answer::decode(&result)? {
         Answer::Done => Ok(()),
         Answer::Value(Some(value)) => Ok(io::stdout().write_all(&[value, b"\n"].concat())?),
-        Answer::Value(None) => bail!("there is no such key"),
-        Answer::NoRoom => bail!("the shard is short of memory; delete something first"),
-        _ => bail!("the store refused it; a key or value has at most {MAX_ENTRY_BYTES} bytes"),
+        Answer::Value(None) => Err(named("not_found", "there is no such key".into())),
+        Answer::NoRoom => {
+            Err(named("no_space", "the shard is short of memory; delete something first".into()))
+        }
+        _ => Err(named(
+            "invalid",
+            format!("the store refused it; a key or value has at most {MAX_ENTRY_BYTES} bytes"),
+        )),
     }
 }

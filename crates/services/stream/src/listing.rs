@@ -1,6 +1,9 @@
 //! Listing streams, and forgetting deleted ones. A name decides its stream's partition, so both ask every partition.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use futures_util::{StreamExt, TryStreamExt, stream};
+use gridlog_log_client::Failure;
 use gridlog_machine::{PartitionId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +67,8 @@ impl Streams {
     /// Frees what is kept of the deleted streams of a volume, or of all volumes if that is empty, and
     /// says how many there were. A new stream of the volume may then start at a position above 0,
     /// since no name may give out a position twice.
+    ///
+    /// It is not atomic. If it fails as [`Failure::Unknown`], a part may be done: run it again.
     pub async fn forget_deleted(&self, volume: &str) -> Result<u64, Error> {
         // Each partition takes a write of its own, so no one number can serve.
         let streams = &Streams { numbered: None, ..self.clone() };
@@ -73,12 +78,22 @@ impl Streams {
             Answer::Count(count) => Ok(count),
             _ => Err(Error::Unreadable),
         };
+        let has_begun = AtomicBool::new(false);
         let forget = async |partition| match count(partition, Op::CountDeleted).await? {
             0 => Ok(0),
-            _ => count(partition, Op::Forget).await,
+            _ => {
+                has_begun.store(true, Relaxed);
+                count(partition, Op::Forget).await
+            }
         };
         let counts = stream::iter(0..=u16::MAX).map(|id| forget(PartitionId(id)));
-        counts.buffer_unordered(READS_AT_ONCE).try_fold(0, async |sum, it| Ok(sum + it)).await
+        let sum = counts.buffer_unordered(READS_AT_ONCE).try_fold(0, async |sum, it| Ok(sum + it));
+        sum.await.map_err(|error| match error {
+            Error::Failed(why) if why != Failure::Denied && has_begun.load(Relaxed) => {
+                Failure::Unknown.into()
+            }
+            other => other,
+        })
     }
 
     /// One answer of one partition, and the place after it.

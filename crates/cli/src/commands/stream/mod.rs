@@ -6,7 +6,9 @@ mod read;
 
 use std::io::{self, Write};
 
+use anyhow::bail;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use gridlog_client::Failure;
 use gridlog_cluster::stock;
 use gridlog_stream::{Cluster, Error, Info, Retention, Streams, WhenFull};
 use serde_json::json;
@@ -178,6 +180,9 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
                     error.name(),
                     "this needs format 5: see `gridlog upgrade`".to_owned(),
                 )),
+                Err(Error::Failed(Failure::Unknown)) => {
+                    bail!("a shard did not answer, so only a part may have been forgotten; run this again [unknown]")
+                }
                 Err(error) => Err(service.explain(error)),
             }
         }),
