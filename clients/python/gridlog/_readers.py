@@ -1,13 +1,14 @@
-"""The threads that wait for a watch's next response. They are the only ones that a watch has in gRPC."""
+"""The threads that wait in gRPC for a watch's or a follower's next response, and leave it for a fork."""
 
 import os
 import threading
 import time
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import grpc
 
-from ._gateways import Gateway
+if TYPE_CHECKING:
+    from ._gateways import Gateway
 
 # A gateway speaks at least every two seconds, so one that is silent for this long is frozen.
 LONGEST_SILENCE = 5.0
@@ -18,8 +19,8 @@ class Forked(Exception):
 
 
 class Read(NamedTuple):
-    gateway: Gateway
-    since: float
+    gateway: "Gateway"
+    deadline: float
     thread: int
 
 
@@ -32,12 +33,12 @@ class Readers:
         self._reads: dict[Any, Read] = {}
         self._forks, self._has_timer = 0, False
 
-    def read(self, stream: Any, gateway: Gateway) -> Any:
+    def read(self, stream: Any, gateway: "Gateway", timeout: float = LONGEST_SILENCE) -> Any:
         """The stream's next response, or None at its end."""
         try:
             with self._changed:
                 self._changed.wait_for(lambda: not self._forks)
-                self._reads[stream] = Read(gateway, time.monotonic(), threading.get_ident())
+                self._reads[stream] = Read(gateway, time.monotonic() + timeout, threading.get_ident())
                 if not self._has_timer:
                     name = "gridlog's watches"
                     threading.Thread(target=self._cancel_silent, name=name, daemon=True).start()
@@ -59,7 +60,7 @@ class Readers:
             with self._changed:
                 for stream, read in self._reads.items():
                     # Closing a gateway does not reach a stream on a channel that has been replaced.
-                    if time.monotonic() - read.since > LONGEST_SILENCE or read.gateway.is_closed:
+                    if time.monotonic() > read.deadline or read.gateway.is_closed:
                         stream.cancel()
                 if not self._reads:
                     self._has_timer = False

@@ -98,9 +98,10 @@ class SharedStream:
             self._last_id += len(calls)
         _wake(refused)
 
-    def end_if_idle(self) -> bool:
+    def end_if_idle(self, but_for: str = "") -> bool:
+        """Calls of the method `but_for` do not count. Their callers send them again."""
         with self._lock:
-            if self._unanswered:
+            if any(call.method != but_for for call in self._unanswered.values()):
                 return False
             self._ended.set()
         self._responses.cancel()
@@ -189,9 +190,9 @@ _STREAMS: weakref.WeakSet[SharedStream] = weakref.WeakSet()
 
 @atexit.register
 def _end_idle_streams() -> None:
-    """A program that has no call in flight can then fork or exit with no thread inside gRPC."""
+    """A program that only follows streams can then fork or exit with no thread inside gRPC."""
     for stream in _STREAMS.copy():
-        if stream._process == this_process() and stream.end_if_idle():
+        if stream._process == this_process() and stream.end_if_idle(but_for="Read"):
             for thread in stream._threads:
                 thread.join()
 
