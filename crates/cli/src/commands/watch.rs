@@ -18,8 +18,9 @@ use crate::{escape, json};
 /// Print the changes at or below a path as they are committed, in log order
 ///
 /// Each line begins with a position. Give the last one that you have dealt with to --from, and the
-/// watch resumes with no gap and no repeat. It waits out outages, and runs until it is interrupted.
-/// Spaces, backslashes and control characters in a path are escaped, and `printf %b` restores them.
+/// watch resumes with no gap and no repeat. Once it has a position it waits out outages, and runs
+/// until it is interrupted.
+/// Spaces, backslashes and control characters in a path are escaped, and bash's `printf %b` restores them.
 #[derive(clap::Args)]
 pub struct Args {
     /// It need not exist. `/` watches every volume
@@ -42,7 +43,17 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     block_on(async {
         let mut interrupted = pin!(interrupted()?);
         let files = Namespace::from(args.timeout.client(&cluster));
-        let opening = files.watch(without_last_slash(&args.path), args.from.map(Position));
+        let opening = async {
+            loop {
+                match files.watch(without_last_slash(&args.path), args.from.map(Position)).await {
+                    // Without a position, a late start would miss changes without a word.
+                    Err(error) if is_outage(&error) && args.from.is_some() => {
+                        eprintln!("still trying: {}", explain(error, &cluster));
+                    }
+                    outcome => return outcome,
+                }
+            }
+        };
         let mut watch = tokio::select! {
             opened = opening => opened.map_err(|error| explain(error, &cluster))?,
             () = &mut interrupted => return on_interrupt(&args),
@@ -57,6 +68,10 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         eprintln!("resume with --from {}", watch.position());
         ending
     })
+}
+
+fn is_outage(error: &WatchError) -> bool {
+    matches!(error, WatchError::Failed(Failure::Unavailable | Failure::Overloaded))
 }
 
 /// A signal is how a watch without a count is meant to end.
@@ -77,7 +92,7 @@ async fn follow(
                 writeln!(out, "{}", line(event, args.json))?;
                 printed += 1;
             }
-            Err(error @ WatchError::Failed(Failure::Unavailable | Failure::Overloaded)) => {
+            Err(error) if is_outage(&error) => {
                 eprintln!("still trying: {}", explain(error, cluster));
             }
             Err(error) => bail!(explain(error, cluster)),

@@ -1,8 +1,8 @@
 //! Makes names safe to print.
 //!
 //! A name may hold any character but `/` and NUL. Printed as it is, it could forge a line for a
-//! script or send commands to a terminal. The escapes are `\\`, `\n`, `\t` and `\xHH`, which the
-//! shell's `printf %b` undoes.
+//! script or send commands to a terminal. The escapes are `\\`, `\n`, `\t` and `\xHH`, which
+//! bash's `printf %b` undoes.
 
 use std::fmt::Write;
 

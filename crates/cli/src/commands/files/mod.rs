@@ -68,7 +68,7 @@ pub enum Command {
     /// List a directory, or the volumes
     ///
     /// Each entry is one line. Backslashes and control characters in a name are escaped, and
-    /// `printf %b` restores them.
+    /// bash's `printf %b` restores them.
     Ls {
         #[arg(default_value = "/", value_parser = path)]
         path: String,
