@@ -109,7 +109,9 @@ impl LocalCluster {
             cluster.folder.save_members(&cluster.membership, &cluster.config)?;
         }
         cluster.claim_ports();
-        cluster.certify(cluster.names())?;
+        // A node that was added later gets its certificate when it starts, and may fail alone.
+        let is_first = |name: &String| cluster.config.first.id_of(name).is_some();
+        cluster.certify(cluster.names().into_iter().filter(is_first).collect())?;
         Ok(cluster)
     }
 
@@ -324,8 +326,8 @@ impl LocalCluster {
         self.membership = next.clone();
         self.claim_ports();
         terminate(changes.stopped.iter().filter_map(|name| self.running.remove(name)).collect());
-        changes.started.iter().try_for_each(|name| self.start(name))?;
-        Ok(changes)
+        let outcomes = Vec::from_iter(changes.started.iter().map(|name| self.start(name)));
+        outcomes.into_iter().collect::<Result<(), _>>().map(|()| changes)
     }
 
     /// Keeps the cluster findable from its file, even once every first member has been replaced.

@@ -2,12 +2,14 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::process::ExitStatus;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
-use gridlog_cluster::{Config, FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError};
+use gridlog_cluster::{Config, FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError, Loss};
 use gridlog_log_client::admin::health::Health;
 use gridlog_log_client::{Cluster, admin};
+use gridlog_protocol::Membership;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::common::{
@@ -81,40 +83,70 @@ pub fn run(mut args: Args, caller: &ConfigPath, machines: &Machines) -> anyhow::
             config.display()
         );
         remark!("starting {nodes} nodes in {}", args.dir.display());
-        start_nodes(&mut local, &cluster).await?;
+        let failed = start_nodes(&mut local, &cluster).await?;
         announce_page(local.membership());
 
         let announce = async {
             wait_ready(&cluster).await;
             _ = say!("ready: {nodes} nodes; use them with --config {}", config.display());
-            Ok(())
         };
-        let mut keeper = Keeper { local, restart: args.restart, dead: BTreeMap::new() };
-        let outcome = tokio::select! {
-            () = &mut interrupted => Ok(()),
-            failed = async { tokio::try_join!(announce, keeper.watch(&cluster)) } => failed.map(drop),
-        };
+        let dead = failed.into_iter().filter(|_| args.restart).map(|it| (it, Instant::now()));
+        let mut keeper = Keeper { local, restart: args.restart, dead: dead.collect() };
+        tokio::select! {
+            () = &mut interrupted => {}
+            _ = async { tokio::join!(announce, keeper.watch(&cluster)) } => {}
+        }
         remark!("stopping");
         keeper.local.stop_all();
-        outcome
+        Ok(())
     })
 }
 
 /// Starts the nodes and waits until they listen. The folder's record of the membership is out of
 /// date if the last launcher was killed just after a change, so a node may turn out to have been
 /// removed, or to listen at another address.
-async fn start_nodes(local: &mut LocalCluster, cluster: &Cluster) -> Result<(), LocalError> {
-    local.names().iter().try_for_each(|name| local.start(name))?;
+///
+/// Returns the nodes that cannot start, provided that the cluster can serve without them.
+async fn start_nodes(
+    local: &mut LocalCluster,
+    cluster: &Cluster,
+) -> Result<Vec<String>, LocalError> {
+    let mut failed = Vec::new();
+    for name in local.names() {
+        local.start(&name).or_else(|error| do_without(local, &mut failed, name, error))?;
+    }
     let deadline = Instant::now() + START_TIMEOUT;
     loop {
-        match local.names().iter().try_for_each(|name| wait_listening(local, name)) {
-            Err(LocalError::Silent { .. }) if Instant::now() < deadline => {}
-            outcome => return outcome,
-        }
-        if let Ok(Ok(membership)) = timeout(LISTEN_WAIT, admin::membership(cluster)).await {
-            local.follow(&membership)?;
+        let mut names = local.names().into_iter().filter(|name| !failed.contains(name));
+        match names.find_map(|name| Some((wait_listening(local, &name).err()?, name))) {
+            None => return Ok(failed),
+            Some((LocalError::Silent { .. }, _)) if Instant::now() < deadline => {
+                if let Ok(Ok(membership)) = timeout(LISTEN_WAIT, admin::membership(cluster)).await {
+                    local.follow(&membership)?;
+                }
+            }
+            Some((error, name)) => do_without(local, &mut failed, name, error)?,
         }
     }
+}
+
+/// Adds `name` to the nodes that have `failed`. Gives its error back if the rest cannot serve.
+fn do_without(
+    local: &LocalCluster,
+    failed: &mut Vec<String>,
+    name: String,
+    error: LocalError,
+) -> Result<(), LocalError> {
+    let membership = local.membership();
+    let down = failed.iter().chain([&name]).filter_map(|it| membership.id_of(it)).collect();
+    // After a reboot of the machine, an election needs every acceptor.
+    let is_acceptor = membership.grid.acceptors().any(|it| membership.name_of(it) == name);
+    if is_acceptor || matches!(Loss::of(membership, &down), Loss::Service(_) | Loss::Data(_)) {
+        return Err(error);
+    }
+    remark!("warning: going on without {name}: {error}");
+    failed.push(name);
+    Ok(())
 }
 
 fn wait_listening(local: &mut LocalCluster, name: &str) -> Result<(), LocalError> {
@@ -146,7 +178,7 @@ struct Keeper {
 }
 
 impl Keeper {
-    async fn watch(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
+    async fn watch(&mut self, cluster: &Cluster) {
         loop {
             sleep(POLL).await;
             let exited = self.local.reap();
@@ -156,18 +188,34 @@ impl Keeper {
                 false => admin::status(cluster).await.map(|survey| survey.membership),
             };
             if let Ok(membership) = latest {
-                let changes = self.local.follow(&membership)?;
-                changes
-                    .stopped
-                    .iter()
-                    .for_each(|name| remark!("stopped {name}, as the membership says"));
-                changes
-                    .started
-                    .iter()
-                    .for_each(|name| remark!("started {name}, as the membership says"));
+                self.follow(&membership).await;
             }
             exited.into_iter().for_each(|(name, status)| self.mourn(name, status));
             self.revive();
+        }
+    }
+
+    /// A failure here is no reason to stop the nodes that serve, so it is reported and tried again.
+    async fn follow(&mut self, membership: &Arc<Membership>) {
+        let before = self.local.membership().clone();
+        match self.local.follow(membership) {
+            Ok(changes) => {
+                changes
+                    .stopped
+                    .iter()
+                    .for_each(|it| remark!("stopped {it}, as the membership says"));
+                changes
+                    .started
+                    .iter()
+                    .for_each(|it| remark!("started {it}, as the membership says"));
+            }
+            Err(error) => {
+                remark!("cannot follow a change of membership, and will try again: {error}");
+                let nodes = self.local.membership().nodes.iter();
+                let changed = nodes.filter(|&(id, member)| before.nodes.get(id) != Some(member));
+                self.dead.extend(changed.map(|(_, member)| (member.name.clone(), Instant::now())));
+                sleep(RESTART_DELAY).await;
+            }
         }
     }
 
