@@ -16,7 +16,7 @@ STREAMS = 3000
 
 
 async def make_and_delete(address):
-    async with gridlog.AsyncClient([address]) as client:
+    async with gridlog.AsyncClient([address], timeout=120) as client:
         streams = [client.stream(f"acme/{number}") for number in range(STREAMS)]
         await asyncio.gather(*(it.append([b"record"]) for it in streams))
         await asyncio.gather(*(it.delete() for it in streams))
