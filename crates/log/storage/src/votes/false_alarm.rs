@@ -6,7 +6,6 @@
 
 use std::io;
 
-use gridlog_protocol::disk::Record;
 use gridlog_protocol::wire::vote::VoteHeader;
 
 use super::ledger::Summary;
@@ -40,10 +39,7 @@ impl FalseAlarm {
             && verdict.older.iter().any(is_as_judged)
             && before.whole
             && verdict.summary == Summary { whole: false, heir: None, ..before };
-        let votes = scan.records.iter().filter_map(|(_, record)| match record {
-            Record::Vote(vote) => Some(vote.header()),
-            _ => None,
-        });
+        let votes = scan.records.iter().filter_map(|(_, record)| record.vote());
         Ok(is_false.then(|| FalseAlarm { older: head.older.clone(), votes: votes.collect() }))
     }
 }

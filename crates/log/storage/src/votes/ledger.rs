@@ -60,10 +60,7 @@ impl Ledger {
     pub fn enter(&mut self, record: &Record, place: Place) {
         match record {
             Record::Promise(ballot) => self.promise(*ballot),
-            Record::Vote(vote) => {
-                self.promise(vote.ballot);
-                self.vote(vote.slot, place);
-            }
+            Record::Vote(vote) => self.vote(vote.slot, vote.ballot, place),
             Record::Retract(slot) => _ = self.votes.remove(slot),
             Record::Progress(progress) => self.advance(*progress),
             Record::Membership(membership) => self.summary.membership = Some(membership.clone()),
@@ -110,7 +107,8 @@ impl Ledger {
         self.summary.promised = self.summary.promised.max(ballot);
     }
 
-    fn vote(&mut self, slot: Slot, place: Place) {
+    pub fn vote(&mut self, slot: Slot, ballot: Ballot, place: Place) {
+        self.promise(ballot);
         if slot > self.summary.progress.trimmed {
             self.votes.insert(slot, place);
         }

@@ -12,7 +12,7 @@ use super::VoteLogError;
 use super::false_alarm::FalseAlarm;
 use super::ledger::{Ledger, Place, Summary};
 use super::mirror::{self, Commit};
-use super::scan::Opened;
+use super::scan::{Opened, Scanned};
 use super::segment::{Manifest, Name, Segment, Tail, VoteLogOwner};
 use crate::Fs;
 
@@ -159,23 +159,27 @@ impl<F: Fs> Replay<F> {
         &mut self,
         Opened { number, salt, head, .. }: Opened<F>,
         end: u64,
-        records: Vec<(Place, Record)>,
+        records: Vec<(Place, Scanned)>,
         has_bad_page: bool,
     ) {
         let mut segment = Segment::closed(Manifest { end, ..Manifest::empty(number, salt) });
         segment.has_bad_page = has_bad_page;
         head.iter().for_each(|head| self.ledger.resume(&head.summary));
         for (place, record) in records {
-            self.ledger.enter(&record, place);
-            match &record {
-                Record::Vote(vote) => _ = self.votes.insert(vote.slot, vote.header()),
-                Record::Retract(slot) => _ = self.votes.remove(slot),
-                _ => {}
+            record.enter_in(&mut self.ledger, place);
+            self.votes.extend(record.vote().map(|vote| (vote.slot, vote)));
+            if let Scanned::Whole(Record::Retract(slot)) = &record {
+                self.votes.remove(slot);
             }
-            if place.offset < end {
-                segment.manifest.include(&record, place.offset);
-            } else {
-                self.unproven.push((place, record));
+            match record {
+                Scanned::SyncedVote(vote) => {
+                    assert!(place.offset < end, "a synced vote lies beyond its segment's end");
+                    segment.manifest.include_slot(vote.slot, place.offset);
+                }
+                Scanned::Whole(record) if place.offset < end => {
+                    segment.manifest.include(&record, place.offset)
+                }
+                Scanned::Whole(record) => self.unproven.push((place, record)),
             }
         }
         self.segments.insert(number, segment);

@@ -4,6 +4,7 @@ use std::io;
 
 use gridlog_protocol::codec;
 use gridlog_protocol::disk::Record;
+use gridlog_protocol::wire::vote::VoteHeader;
 
 use super::ledger::{Ledger, Place, Summary};
 use super::mirror::Commit;
@@ -26,7 +27,7 @@ pub struct Opened<F> {
 /// Every frame of a segment that verifies.
 #[derive(Default)]
 pub struct Scan {
-    pub records: Vec<(Place, Record)>,
+    pub records: Vec<(Place, Scanned)>,
     /// All before this offset was synced, as a mark or a closing frame proves.
     pub synced_end: u64,
     /// From the head to this offset no frame is missing.
@@ -42,11 +43,35 @@ pub struct Scan {
     pub is_short: bool,
 }
 
+/// A record, or as much of one as a start needs.
+pub enum Scanned {
+    /// A vote before [`Scan::synced_end`]. Its value stays on disk, since it need not be written again.
+    SyncedVote(VoteHeader),
+    Whole(Record),
+}
+
+impl Scanned {
+    pub fn vote(&self) -> Option<VoteHeader> {
+        match self {
+            Scanned::SyncedVote(header) => Some(header.clone()),
+            Scanned::Whole(Record::Vote(vote)) => Some(vote.header()),
+            Scanned::Whole(_) => None,
+        }
+    }
+
+    pub fn enter_in(&self, ledger: &mut Ledger, place: Place) {
+        match self {
+            Scanned::SyncedVote(vote) => ledger.vote(vote.slot, vote.ballot, place),
+            Scanned::Whole(record) => ledger.enter(record, place),
+        }
+    }
+}
+
 /// An [`Entry::Copy`] and the unbroken records after it, which count only once they are closed.
 struct Copying {
     from: u64,
     end: u64,
-    records: Vec<(Place, Record)>,
+    records: Vec<(Place, Scanned)>,
 }
 
 impl Scan {
@@ -63,7 +88,7 @@ impl Scan {
     pub fn summary(&self, head: &Head) -> Summary {
         let mut ledger = Ledger::default();
         ledger.resume(&head.summary);
-        self.records.iter().for_each(|(place, record)| ledger.enter(record, *place));
+        self.records.iter().for_each(|(place, record)| record.enter_in(&mut ledger, *place));
         ledger.summary
     }
 }
@@ -98,7 +123,7 @@ impl<F: Fs> Opened<F> {
     /// Reads up to `end`. Lengths cannot be trusted after a bad frame, so from there every offset
     /// is tried. An unreadable page counts as a garbled one.
     pub fn scan(&self, end: u64) -> io::Result<Scan> {
-        self.scan_with(end, &[])
+        self.scan_with(end, &[], u64::MAX)
     }
 
     /// Reads it all, and takes the commits that it lacks beyond its mark from their `mirrored` copies.
@@ -111,10 +136,11 @@ impl<F: Fs> Opened<F> {
             return Ok(scan);
         }
         // Only the file itself can prove what it holds. Whatever is taken from a mirror must be copied.
-        Ok(Scan { synced_end: scan.synced_end, ..self.scan_with(u64::MAX, &lacking)? })
+        self.scan_with(u64::MAX, &lacking, scan.synced_end)
     }
 
-    fn scan_with(&self, end: u64, mirrored: &[&Commit]) -> io::Result<Scan> {
+    /// Nothing beyond `most_synced` counts as synced, whatever the frames say.
+    fn scan_with(&self, end: u64, mirrored: &[&Commit], most_synced: u64) -> io::Result<Scan> {
         let mut bytes = vec![0; self.file_bytes.min(end) as usize];
         let (_, bad_pages) = read_around_errors(&self.open()?, 0, &mut bytes)?;
         for commit in mirrored {
@@ -142,12 +168,17 @@ impl<F: Fs> Opened<F> {
                 Entry::Record(record) => {
                     let place = Place { segment: self.number, offset, bytes };
                     let records = copy.as_mut().map_or(&mut scan.records, |it| &mut it.records);
-                    records.push((place, record.into_owned()));
+                    records.push(match record.into_owned() {
+                        Record::Vote(vote) if offset < scan.synced_end => {
+                            (place, Scanned::SyncedVote(vote.header()))
+                        }
+                        record => (place, Scanned::Whole(record)),
+                    });
                     next = offset + bytes;
                 }
                 Entry::Copy(from) => copy = Some(Copying { from, end: next, records: Vec::new() }),
                 Entry::Close(synced_end) => {
-                    scan.synced_end = scan.synced_end.max(synced_end);
+                    scan.synced_end = synced_end.clamp(scan.synced_end, most_synced);
                     if offset == scan.unbroken_end {
                         scan.closed_end = next;
                     }
@@ -160,7 +191,7 @@ impl<F: Fs> Opened<F> {
                     }
                 }
                 Entry::Mark(end) => {
-                    scan.synced_end = scan.synced_end.max(end);
+                    scan.synced_end = end.clamp(scan.synced_end, most_synced);
                     scan.marks.push((end, offset));
                 }
                 Entry::Head(_) | Entry::NamedHead(..) => {}

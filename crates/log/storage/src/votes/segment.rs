@@ -174,9 +174,14 @@ impl Manifest {
 
     pub fn include(&mut self, record: &Record, offset: u64) {
         if let Record::Vote(Vote { slot, .. }) | Record::Retract(slot) = record {
-            self.fingerprint = self.fingerprint.wrapping_add(xxh3_64(&offset.to_le_bytes()));
-            self.highest = self.highest.max(*slot);
+            self.include_slot(*slot, offset);
         }
+    }
+
+    /// For a vote or a retraction.
+    pub fn include_slot(&mut self, slot: Slot, offset: u64) {
+        self.fingerprint = self.fingerprint.wrapping_add(xxh3_64(&offset.to_le_bytes()));
+        self.highest = self.highest.max(slot);
     }
 }
 
