@@ -131,6 +131,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Importing hostile names](importing-hostile-names.md), and [requests that never left the client](unsent-requests.md)
 - [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
 - [An independent check, from outside](outside-check.md), and [which promises held in which run](checking-the-promises.md)
+- [Checking `health` and the healer against the simulator](checking-health-and-spares.md)
 - [Checks without counted versions](checks-without-counted-versions.md): what each still catches
 - [A second reading of the tests that were changed](changed-tests.md)
 - [The gate](the-gate.md): where its time went, and chance in its tests

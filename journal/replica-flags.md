@@ -29,7 +29,7 @@ A report from before the divergence cannot end the flag, since it names an earli
 Trimming waits for such a replica even when the acceptors' disks are full. Giving way then would keep writes going. But if the replica was right, the writes that it lacks
 would survive only in a wrong state.
 
-**`Unstarted`.** The change that adds a replica sets it, and the first change after the replica's first report clears it. If none has come within one absence, the healer makes one.
+**`Unstarted`.** The change that adds a replica sets it, and the first change after the replica's first report clears it. If none has come within one absence, the leader makes one.
 
 ## What it does not cover
 

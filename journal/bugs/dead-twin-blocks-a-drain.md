@@ -6,4 +6,7 @@
 
 **Cause.** `successor_of` takes any twin, running or not.
 
-**Open.** The fault case of this name shows it.
+**Fix.** A drain passes over a twin that has no seat and stays silent for 3 s, and likewise a dead successor of the healer's or of an earlier drain. It removes that node in the same change as the
+one that it was to replace. So the guard does not count it as redundancy, and a drain that is cut short leaves no twin without its original. `member replace --host` still waits for its twins.
+
+**Test.** The fault case of this name.

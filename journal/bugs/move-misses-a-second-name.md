@@ -8,7 +8,7 @@
 
 **Fix.** The command resolves a host that is new to the cluster. If that has an address of a server's host, the guard counts the two as one.
 
-**What remains.** A second name that has another address, or that the operator's machine cannot resolve, is still found only once the node has started there. `health` then says
+A name with another address was [mended later](move-misses-a-second-address.md).
 `copies_in_one_place`. Nothing runs under that name before the move, so nothing could be asked.
 
 **Test.** The fault case of this name.

@@ -1,4 +1,4 @@
-"""Faults of the network, all on the loopback device of the case's own namespace."""
+"""Faults of the network, all inside the case's own namespace."""
 
 import contextlib
 import re
@@ -70,6 +70,23 @@ def heal():
 def address(verb, host):
     """With `add` or `del`, gives this machine an address or takes it away."""
     shell("ip", "addr", verb, f"{host}/32", "dev", "lo")
+
+
+def add_machines(numbers):
+    """Makes a network namespace dbN with the address 10.9.0.N for each number. They share a bridge."""
+    shell(*"mount -t tmpfs tmpfs /run".split())
+    commands = ["link add lan type bridge", "addr add 10.9.0.100/24 dev lan", "link set lan up"]
+    for n in numbers:
+        commands += [
+            f"netns add db{n}",
+            f"link add to{n} type veth peer name eth0 netns db{n}",
+            f"link set to{n} master lan up",
+            f"-n db{n} addr add 10.9.0.{n}/24 dev eth0",
+            f"-n db{n} link set eth0 up",
+            f"-n db{n} link set lo up",
+        ]
+    for command in commands:
+        shell("ip", *command.split())
 
 
 class SlowLink:

@@ -139,6 +139,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let mut host = Host::new(cx, recovered);
     host.saved_places = places.clone();
     host.host_id = crate::host_id::find(endpoint.local_address()?);
+    host.has_address = crate::host_id::has_address;
     host.cx.audit_trail.labels = Some(S::PARTS.labels);
     let auditor = crate::auditor::Auditor::start(&options.data, &mut host.cx);
 

@@ -128,6 +128,19 @@ impl Operator {
         }
     }
 
+    /// As [`survey`](Self::survey), but one of these `nodes` is down only if it stays silent for a moment.
+    pub async fn survey_awaiting(&self, nodes: &[NodeId]) -> anyhow::Result<Survey> {
+        let deadline = Instant::now() + SETTLING;
+        loop {
+            let (survey, _) = self.survey().await?;
+            let is_silent = |node| survey.nodes.get(node).is_some_and(|it| it.status.is_err());
+            if !nodes.iter().any(is_silent) || Instant::now() >= deadline {
+                return Ok(survey);
+            }
+            sleep(POLL).await;
+        }
+    }
+
     pub async fn membership(&self) -> anyhow::Result<Arc<Membership>> {
         Ok(self.survey().await?.0.membership)
     }

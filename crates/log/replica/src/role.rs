@@ -41,6 +41,9 @@ use crate::serving::second_answers::SecondAnswers;
 use crate::serving::state_hashes::StateHashes;
 use crate::serving::submit::Submitter;
 
+/// A load shows no progress until it ends, so it is stuck only after this many times a copy's limit.
+const STUCK_LOAD_FACTOR: u64 = 10;
+
 /// The roles of one node, with this replica among them.
 pub type Host = gridlog_protocol::Host<Replica>;
 
@@ -194,12 +197,10 @@ impl ReplicaRole for Replica {
 
     fn is_stuck(&self, cx: &Context) -> bool {
         let idle_ms = cx.now.since(self.applied_at.max(self.copied_at)).as_millis();
-        let is_stalled = cx
-            .membership
-            .healing
-            .delays
-            .is_some_and(|it| idle_ms > it.rebuild_ms.max(it.absence_ms).into());
-        self.full_disk_transfers > 0 || is_stalled && !self.is_loading()
+        let factor = if self.is_loading() { STUCK_LOAD_FACTOR } else { 1 };
+        let limit_ms =
+            cx.membership.healing.delays.map(|it| it.rebuild_ms.max(it.absence_ms) * factor);
+        self.full_disk_transfers > 0 || limit_ms.is_some_and(|it| idle_ms > it.into())
     }
 
     fn on_message(&mut self, from: NodeId, message: ToReplica, cx: &mut JobContext) {

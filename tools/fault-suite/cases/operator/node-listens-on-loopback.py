@@ -13,26 +13,11 @@ import subprocess
 
 from harness.case import CONTROL, main, need, shell, wait_for, within
 from harness.cluster import Cluster
+from harness.network import add_machines
 from harness.programs import PROGRAM, end
 
 ALONE = os.environ.get("ALONE") == "1"
 NUMBERS = (1, 2, 3)
-
-
-def add_machines():
-    shell(*"mount -t tmpfs tmpfs /run".split())
-    commands = ["link add lan type bridge", "addr add 10.9.0.100/24 dev lan", "link set lan up"]
-    for n in NUMBERS:
-        commands += [
-            f"netns add db{n}",
-            f"link add to{n} type veth peer name eth0 netns db{n}",
-            f"link set to{n} master lan up",
-            f"-n db{n} addr add 10.9.0.{n}/24 dev eth0",
-            f"-n db{n} link set eth0 up",
-            f"-n db{n} link set lo up",
-        ]
-    for command in commands:
-        shell("ip", *command.split())
 
 
 def write(path, text):
@@ -83,7 +68,7 @@ def is_accepted(ip, port):
 
 
 def scenario():
-    add_machines()
+    add_machines(NUMBERS)
     with Cluster() as cluster:
         shell("mount", "--bind", write(cluster.path("resolv.conf"), "nameserver 127.0.0.1\n"), "/etc/resolv.conf")
         shell("mount", "--bind", write(cluster.path("names"), names_seen_by(None)), "/etc/hosts")

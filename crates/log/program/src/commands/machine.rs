@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::hosts::{self, split_address};
 use gridlog_cluster::{Config, certificates, is_local, zone_of_host};
+use gridlog_log_client::admin::Survey;
 use gridlog_protocol::membership::Repair;
 use gridlog_protocol::{Member, Membership, NodeId, Role};
 
@@ -81,7 +82,7 @@ pub async fn replace(
             .wait_for(with_twins.id_of(&twin_name(&membership, node)).context(Stale::NodeRemoved)?)
             .await?;
     }
-    drain(operator, old).await
+    hand_over(operator, old, &operator.survey().await?.0, |_| false).await
 }
 
 /// Moves to `new` the twins that an earlier attempt has put on another machine, which does not run them.
@@ -125,22 +126,46 @@ async fn move_stray_twins(
 }
 
 /// Hands the host's seats and replicas to spares, and removes all its nodes.
+///
+/// An earlier attempt may have given a node a successor that does not run. That one is passed over, and
+/// is removed together with the node.
 pub async fn drain(operator: &Operator, host: &str) -> anyhow::Result<()> {
-    let (survey, _) = operator.survey().await?;
+    let before = operator.membership().await?;
+    let successors = nodes_on(&before, host)?.into_iter().flat_map(|it| successors_of(&before, it));
+    let survey = operator.survey_awaiting(&Vec::from_iter(successors)).await?;
+    let is_dead =
+        |it| survey.nodes[&it].status.is_err() && survey.membership.grid.column_of(it).is_none();
+    hand_over(operator, host, &survey, is_dead).await
+}
+
+async fn hand_over(
+    operator: &Operator,
+    host: &str,
+    survey: &Survey,
+    is_dead: impl Fn(NodeId) -> bool,
+) -> anyhow::Result<()> {
     let (present, mut outcome) = (&survey.membership, Membership::clone(&survey.membership));
     let nodes = nodes_on(present, host)?;
     let is_usable = |node| !nodes.contains(&node) && survey.nodes[&node].status.is_ok();
+    let remove = |leaving: &[NodeId], next: &mut Membership| {
+        leaving.iter().try_for_each(|&it| apply(&Repair::Remove(it), next))
+    };
     // All is planned first, so that a lack of spares changes nothing.
     let mut steps = Vec::new();
     for &node in &nodes {
+        let mut leaving = successors_of(present, node);
+        leaving.retain(|&it| is_dead(it) && !nodes.contains(&it));
+        remove(&leaving, &mut outcome)?;
         let repairs = plan_handover(&outcome, node, is_usable)?;
         repairs.iter().for_each(|repair| repair.apply(&mut outcome));
-        steps.push((node, repairs, successor_of(&outcome, node)));
-        Repair::Remove(node).apply(&mut outcome);
+        let successor = successors_of(&outcome, node).first().copied();
+        remove(&[node], &mut outcome)?;
+        leaving.push(node);
+        steps.push((leaving, repairs, successor));
     }
     outcome.check()?;
     operator.check_redundancy(present, &outcome)?;
-    for (node, repairs, successor) in steps {
+    for (leaving, repairs, successor) in steps {
         for repair in repairs {
             eprintln!("{}", repair.describe(present));
             operator.change(|next| apply(&repair, next)).await?;
@@ -148,8 +173,8 @@ pub async fn drain(operator: &Operator, host: &str) -> anyhow::Result<()> {
         if let Some(successor) = successor {
             operator.wait_for_successor(successor).await?;
         }
-        operator.change(|next| apply(&Repair::Remove(node), next)).await?;
-        operator.explain_removal(present.name_of(node));
+        operator.change(|next| remove(&leaving, next)).await?;
+        leaving.iter().for_each(|&it| operator.explain_removal(present.name_of(it)));
     }
     Ok(())
 }
@@ -178,7 +203,7 @@ fn plan_handover(
         let spare = choose(edit::spares(now).collect(), &now.grid.columns[column])?;
         repairs.push(Repair::PassSeat { old, spare });
     }
-    if let Some(shard) = now.nodes[&old].shard.filter(|_| successor_of(now, old).is_none()) {
+    if let Some(shard) = now.nodes[&old].shard.filter(|_| successors_of(now, old).is_empty()) {
         let blanks = now.nodes.iter().filter(|(_, it)| it.is_blank()).map(|(&id, _)| id);
         let spare = choose(blanks.collect(), &Vec::from_iter(now.replicas_of(shard)))?;
         repairs.push(Repair::Rebuild { old, spare });
@@ -200,8 +225,10 @@ fn apply(repair: &Repair, next: &mut Membership) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn successor_of(now: &Membership, node: NodeId) -> Option<NodeId> {
-    twin_of(now, node).or(now.replacements().find_map(|(old, new)| (old == node).then_some(new)))
+/// The node's twin, and then the spare that it is being rebuilt on.
+fn successors_of(now: &Membership, node: NodeId) -> Vec<NodeId> {
+    let spare = now.replacements().find_map(|(old, new)| (old == node).then_some(new));
+    twin_of(now, node).into_iter().chain(spare).collect()
 }
 
 fn twin_of(now: &Membership, node: NodeId) -> Option<NodeId> {

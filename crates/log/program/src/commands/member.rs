@@ -2,11 +2,10 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use futures_util::future::join_all;
 use gridlog_cluster::edit::{self, Purpose, Stale};
-use gridlog_cluster::{hosts, zone_of_host};
+use gridlog_cluster::{Weakening, hosts, zone_of_host};
+use gridlog_log_client::admin::{self, Aliases};
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
-use gridlog_transport::names::Names;
 
 use super::machine;
 use crate::common::{ConfigPath, block_on, eprintln, say};
@@ -283,12 +282,10 @@ async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Resu
     };
     let mut outcome = Membership::clone(&present);
     relocate(&mut outcome)?;
-    // The leader learns of a machine's second name only once the node runs there, after the change.
-    if let Some(known) = first_name_of(&outcome.nodes[&node], &present).await {
-        let new = outcome.nodes[&node].host().to_owned();
-        outcome.aliases.insert(present.machine_key(&new), present.machine_key(known));
-        let checked = operator.check_redundancy(&present, &outcome);
-        checked.with_context(|| format!("{new} has the address of {known}"))?;
+    let host = outcome.nodes[&node].host();
+    let is_new_host = present.machine_key(host) != present.machine_key(present.nodes[&node].host());
+    if is_new_host && !operator.is_forced() {
+        check_aliases(operator, node, &outcome).await?;
     }
     let membership = operator.change(relocate).await?;
     let member = membership.nodes.get(&node).context(Stale::NodeRemoved)?;
@@ -302,19 +299,37 @@ async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Resu
     Ok(())
 }
 
-/// If the host of `moved` is new to the cluster, a server's host that resolves to one of its addresses.
-async fn first_name_of<'a>(moved: &Member, present: &'a Membership) -> Option<&'a str> {
-    let servers = present.nodes.values().filter(|it| it.is_trusted());
-    let hosts = BTreeSet::from_iter(servers.map(Member::host));
-    if hosts.iter().any(|it| present.machine_key(it) == present.machine_key(moved.host())) {
-        return None;
+/// Guards the `outcome` of a move with the other names of the node's new host, which the leader can
+/// learn only after the change.
+async fn check_aliases(
+    operator: &Operator,
+    moved: NodeId,
+    outcome: &Membership,
+) -> anyhow::Result<()> {
+    let stores = outcome.grid.acceptors().chain(outcome.with_role(Role::Replica));
+    let others = Vec::from_iter(stores.filter(|&it| it != moved));
+    let survey = operator.survey_awaiting(&others).await?;
+    let (present, host) = (&*survey.membership, outcome.nodes[&moved].host());
+    let Aliases { certain, possible } = admin::aliases_of(host, &operator.cluster, &survey).await;
+    let mut outcome = outcome.clone();
+    operator.check_redundancy(present, &outcome)?;
+    for known in certain {
+        outcome.join_hosts(known, host);
+        let checked = operator.check_redundancy(present, &outcome);
+        checked.with_context(|| format!("{host} is the same machine as {known}"))?;
     }
-    let resolve =
-        async |host: &str| Names::system().resolve(&format!("{host}:0")).await.unwrap_or_default();
-    let (own, theirs) =
-        (resolve(moved.host()).await, join_all(hosts.iter().map(|it| resolve(it))).await);
-    let mut known = hosts.into_iter().zip(theirs);
-    known.find(|(_, found)| found.iter().any(|it| own.contains(it))).map(|(host, _)| host)
+    // A mere possibility must not hold up a repair, unless it could lose data.
+    for known in possible {
+        let mut outcome = outcome.clone();
+        outcome.join_hosts(known, host);
+        if let Some(risk @ Weakening::Concentration(_)) = Weakening::between(present, &outcome) {
+            bail!(
+                "{host} may be the same machine as {known}, since the first cannot be looked up or \
+                 the second does not answer. If it is, {risk}. If it is not, add --force"
+            );
+        }
+    }
+    Ok(())
 }
 
 impl Newcomer {

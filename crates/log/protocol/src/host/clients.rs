@@ -251,6 +251,11 @@ impl<R: ReplicaRole> Host<R> {
                 return self.cx.answer(conn, &Response::AuditTrail { tag, records });
             }
             (Admin::BackupFinished(_), ..) => Ok(()),
+            (Admin::HasAddress(addresses), ..) => match addresses.into_iter().any(self.has_address)
+            {
+                true => Ok(()),
+                false => Err("this machine has none of those addresses".into()),
+            },
             (Admin::Greet(mut peers), ..) => {
                 peers.retain(|peer| self.cx.membership.nodes.contains_key(peer));
                 peers.into_iter().for_each(|peer| self.cx.send(peer, Message::Hello));

@@ -7,6 +7,7 @@ mod log_identity;
 mod replica;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ pub struct Host<R: ReplicaRole> {
     pub unserved_format: Option<LogFormat>,
     /// The machine that the node runs on, if the driver can tell.
     pub host_id: Option<HostId>,
+    /// Whether that machine has an address, as far as the driver can tell.
+    pub has_address: fn(IpAddr) -> bool,
     /// The host that the membership gave this node at its start, for which alone that ID speaks.
     started_on: Option<String>,
     next_host_report: (Epoch, Time),
@@ -100,6 +103,7 @@ impl<R: ReplicaRole> Host<R> {
         let has_shard = cx.membership.has_role(cx.me, Role::Replica);
         Host {
             host_id: None,
+            has_address: |_| false,
             started_on: cx.membership.nodes.get(&cx.me).map(|it| it.host().into()),
             next_host_report: Default::default(),
             batcher: roles.contains(&Role::Batcher).then(|| Batcher::new(&cx)),
@@ -326,6 +330,9 @@ impl<R: ReplicaRole> Host<R> {
                 .collect(),
         };
         self.cx.send(leader, Message::Leader(ToLeader::Present(presence)));
+        if self.replica.is_some() && self.cx.membership.format >= LogFormat::V5 {
+            self.cx.send(leader, Message::Leader(ToLeader::PresentAs(self.cx.incarnation)));
+        }
     }
 
     fn on_found(&mut self, from: NodeId, asker: Role, found: Found) -> Option<()> {
@@ -470,9 +477,7 @@ impl<R: ReplicaRole> Host<R> {
     /// Begins a planned stop: hands over leadership, and sends batchers and clients elsewhere.
     pub fn drain(&mut self) {
         self.draining_since = Some(self.cx.now);
-        if let Some(leader) = &mut self.leader {
-            leader.drain(leader.is_in_office(), &mut self.cx);
-        }
+        self.leader.iter_mut().for_each(|leader| leader.drain(&mut self.cx));
         self.proxy.iter_mut().for_each(Proxy::drain);
         self.acceptor.iter_mut().for_each(|acceptor| acceptor.drain(&mut self.cx));
         for conn in self.clients.keys().copied().collect::<Vec<_>>() {
@@ -487,6 +492,7 @@ impl<R: ReplicaRole> Host<R> {
             .any(|role| self.cx.membership.has_role(self.cx.me, role));
         self.draining_since
             .is_some_and(|since| self.cx.now.since(since) > timeouts::least_drain(&self.cx))
+            && self.leader.as_ref().is_none_or(Leader::is_drained)
             && self.proxy.as_ref().is_none_or(Proxy::is_idle)
             && self.acceptor.as_ref().is_none_or(Acceptor::is_drained)
             && (!serves_clients || self.clients.is_empty())

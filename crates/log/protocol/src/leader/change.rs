@@ -86,11 +86,13 @@ impl Phase {
     const FIRST: Phase = Phase::Copying { gap_slots: u64::MAX };
 }
 
+#[derive(Default)]
 struct Heir {
     columns: Vec<usize>,
     copied: Option<Copied>,
     /// For how long it has been asked without answering. Nobody is asked during an election.
     silence: Duration,
+    has_restarted: bool,
 }
 
 /// An heir's report. See [`ToLeader::Inherited`](crate::wire::message::ToLeader::Inherited).
@@ -113,7 +115,7 @@ impl Change {
         let heirs = new.acceptors().filter_map(|node| {
             let columns = old.inheritance(new, node);
             let moves = old.column_of(node) != new.column_of(node) || !columns.is_empty();
-            moves.then_some((node, Heir { columns, copied: None, silence: Duration::ZERO }))
+            moves.then_some((node, Heir { columns, ..Heir::default() }))
         });
         let heirs = heirs.collect();
         let (ticket, target, now) = (cx.ticket(), Slot::default(), cx.now);
@@ -177,6 +179,7 @@ impl Change {
 
     pub fn on_inherited(&mut self, from: NodeId, ticket: Ticket, copied: Copied) {
         if let Some(heir) = self.heirs.get_mut(&from).filter(|_| ticket == self.ticket) {
+            heir.has_restarted |= heir.copied.is_some_and(|it| it.run != copied.run);
             (heir.copied, heir.silence) = (Some(copied), Duration::ZERO);
         }
     }
@@ -365,6 +368,12 @@ impl Change {
             return Some(format!(
                 "{name} must be running and caught up to take its new seat, on a working disk with room"
             ));
+        }
+        // A spare times its own copy, so one that keeps crashing would never find that it is stalled.
+        let is_spare = |node| cx.membership.grid.column_of(node).is_none();
+        let restarted = self.heirs.iter().find(|&(&node, it)| it.has_restarted && is_spare(node));
+        if let Some((&node, _)) = restarted.filter(|_| self.repair().is_some()) {
+            return Some(format!("{} restarted while it copied votes", self.next.name_of(node)));
         }
         (cx.now.since(self.advanced) > timeouts::vote_transfer_limit(cx))
             .then(|| "the votes could not be copied: check that every column has a quorum".into())

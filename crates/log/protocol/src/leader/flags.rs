@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Leader;
 use super::change::{Asker, Change};
 use super::trim::Checkpoints;
 use super::vet::Copies;
-use crate::membership::Flag;
+use crate::membership::{Flag, HealingDelays};
 use crate::wire::message::Dispute;
 use crate::{Context, LogFormat, Membership, NodeId, Role, Slot};
 
@@ -54,15 +55,22 @@ impl Leader {
         }
     }
 
-    pub(super) fn log_divergence(&mut self, cx: &mut Context) {
-        if cx.membership.format >= LogFormat::V5
-            && !cx.membership.with_flag(Flag::Diverged).eq(self.checkpoints.diverged(cx))
+    pub(super) fn poll_flags(&mut self, cx: &mut Context) {
+        let has_started =
+            cx.membership.with_flag(Flag::Unstarted).any(|it| self.checkpoints.has_heard(it));
+        // The command that added a replica often makes another change soon, which logs its start too.
+        let delays = cx.membership.healing.delays.unwrap_or(HealingDelays::DEFAULT);
+        let wait = Duration::from_millis(delays.absence_ms);
+        self.log_starts_at = has_started.then(|| self.log_starts_at.unwrap_or(cx.now + wait));
+        if self.log_starts_at.as_mut().is_some_and(|at| cx.every(at, wait))
+            || cx.membership.format >= LogFormat::V5
+                && !cx.membership.with_flag(Flag::Diverged).eq(self.checkpoints.diverged(cx))
         {
             self.log_flags(cx);
         }
     }
 
-    pub(super) fn log_flags(&mut self, cx: &mut Context) {
+    fn log_flags(&mut self, cx: &mut Context) {
         if self.change.is_none() && self.is_in_office() && !cx.awaits_upgrade() {
             tracing::info!("logging which replicas have diverged or have yet to start");
             let mut next = Membership::clone(&cx.membership);

@@ -15,6 +15,7 @@ mod places;
 mod reach;
 mod relay;
 mod stalls;
+mod stopping;
 mod term;
 mod trim;
 mod vet;
@@ -43,7 +44,9 @@ use crate::peers::{DOWN, Pool};
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::{LeaderStatus, Status};
-use crate::{Ballot, ConnId, Context, Membership, NodeId, Note, Role, Slot, Tag, Time, timeouts};
+use crate::{
+    Ballot, ConnId, Context, Mark, Membership, NodeId, Note, Role, Slot, Tag, Time, timeouts,
+};
 
 pub(crate) struct Leader {
     /// A term goes on while this node probes for its next ballot, so both of these may be set.
@@ -88,7 +91,12 @@ pub(crate) struct Leader {
     change: Option<Change>,
     healer: Healer,
     places: Places,
-    draining: bool,
+    /// When to log that a new replica has started, if one has.
+    log_starts_at: Option<Time>,
+    /// When a planned stop began.
+    stopping: Option<Mark>,
+    /// It has given up leading for good.
+    has_resigned: bool,
 }
 
 impl Leader {
@@ -121,7 +129,9 @@ impl Leader {
             change: None,
             healer: Healer::default(),
             places: Places::default(),
-            draining: false,
+            log_starts_at: None,
+            stopping: None,
+            has_resigned: false,
         }
     }
 
@@ -196,6 +206,7 @@ impl Leader {
             }
             ToLeader::RunsOn(machine) => self.on_runs_on(from, machine, cx),
             ToLeader::Present(word) => self.healer.roll.on_answer(from, word),
+            ToLeader::PresentAs(incarnation) => self.healer.roll.on_incarnation(from, incarnation),
             ToLeader::Enrolled { ballot } => {
                 self.on_voter_heard(from);
                 self.term.iter_mut().for_each(|term| term.on_enrolled(from, ballot, cx));
@@ -307,7 +318,9 @@ impl Leader {
         self.asks.clear();
         (self.reaches, self.acceptors) = (Reaches::default(), all_acceptors(cx));
         if !cx.membership.has_role(cx.me, Role::Leader) {
-            self.drain(was_in_office, cx);
+            let mut standbys = self.watch.standbys(cx).into_iter();
+            let heir = standbys.find(|&node| cx.membership.has_role(node, Role::Leader));
+            self.resign(heir.filter(|_| was_in_office), cx);
         } else if was_in_office {
             self.stand(Motive::NewEpoch, cx);
         } else {
@@ -323,6 +336,7 @@ impl Leader {
             self.proxies.send(Message::Proxy(ToProxy::LeaderPing { sent, distances }), cx);
         }
         self.acceptors.poll(cx, |sent| Message::AskEcho { asker: Role::Leader, sent });
+        self.poll_stop(cx);
         self.poll_office(cx);
 
         if self.term.is_some() && cx.every(&mut self.next_trim, timeouts::trim_period(cx)) {
@@ -337,7 +351,7 @@ impl Leader {
             self.active_proxies.poll(&self.proxies, &self.reaches, cx);
         }
         self.correct_places(cx);
-        self.log_divergence(cx);
+        self.poll_flags(cx);
         self.heal(cx);
         self.poll_change(cx);
         self.give_out_slots(cx);

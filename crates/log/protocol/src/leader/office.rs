@@ -41,7 +41,7 @@ impl Leader {
 
     pub(super) fn stand(&mut self, motive: Motive, cx: &mut Context) {
         let campaigning = matches!(self.election, Some(Election::Campaigning(_)));
-        if !self.draining && !campaigning {
+        if !self.has_resigned && !campaigning {
             self.election = Some(Election::Probing(motive, Probe::new(cx)));
             cx.wake_soon();
         }
@@ -175,15 +175,13 @@ impl Leader {
         }
     }
 
-    /// Leaves office for good, to a standby if there is one.
-    pub fn drain(&mut self, hand_over: bool, cx: &mut Context) {
-        let mut standbys = self.watch.standbys(cx).into_iter();
-        let heir = standbys.find(|&node| cx.membership.has_role(node, Role::Leader));
-        match heir.filter(|_| hand_over) {
+    /// Leaves office for good.
+    pub(super) fn resign(&mut self, heir: Option<NodeId>, cx: &mut Context) {
+        match heir {
             Some(heir) => self.hand_over(heir, cx),
             None => self.step_down(timeouts::hold_off_after_losing(cx), cx),
         }
-        self.draining = true;
+        self.has_resigned = true;
     }
 
     /// Asks a standby to take over, and leads on until it has. It may be unable to reach the acceptors.
@@ -215,7 +213,7 @@ impl Leader {
     }
 
     pub(super) fn poll_office(&mut self, cx: &mut Context) {
-        if !self.is_in_office() && !self.draining {
+        if !self.is_in_office() && !self.has_resigned {
             if self.watch.is_time_to_ping(cx) {
                 self.watch.ping(self.delays(cx), cx);
             }
@@ -364,9 +362,9 @@ impl Leader {
             return;
         }
         self.change.take().into_iter().for_each(|change| change.abandon(cx));
-        let (ballot, draining) = (self.ballot, self.draining);
+        let Leader { ballot, stopping, has_resigned, .. } = *self;
         let disk_history = std::mem::take(&mut self.disk_history);
-        *self = Leader { ballot, draining, disk_history, ..Leader::new(cx) };
+        *self = Leader { ballot, stopping, has_resigned, disk_history, ..Leader::new(cx) };
     }
 
     fn take_office(&mut self, cx: &mut Context) {

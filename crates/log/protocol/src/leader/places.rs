@@ -67,15 +67,7 @@ fn update_aliases(next: &mut Membership, machines: &BTreeMap<&str, HostId>) {
     }
     let mut by_machine = BTreeMap::new();
     for (&host, machine) in machines {
-        let first = *by_machine.entry(machine).or_insert(host);
-        let (kept, joined) = (next.machine_key(first), next.machine_key(host));
-        if kept != joined {
-            next.aliases
-                .values_mut()
-                .filter(|it| **it == joined)
-                .for_each(|it| it.clone_from(&kept));
-            next.aliases.insert(joined, kept);
-        }
+        next.join_hosts(by_machine.entry(machine).or_insert(host), host);
     }
 }
 

@@ -10,7 +10,7 @@ use crate::wire::assignment::{Assignment, PayloadId};
 use crate::wire::message::{Message, Progress, ToAcceptor, ToProxy};
 use crate::wire::value::{Stamp, Value};
 use crate::wire::vote::Vote;
-use crate::{Ballot, Context, Membership, NodeId, Note, Slot, Ticket, Time, timeouts};
+use crate::{Ballot, Context, Mark, Membership, NodeId, Note, Slot, Ticket, Time, timeouts};
 
 /// How far past the committed slot a leader may go. This bounds the cost of Phase 1.
 pub(crate) const WINDOW_SLOTS: u64 = 1024;
@@ -42,6 +42,8 @@ pub(super) struct Term {
     next_enrolment: Time,
     /// When each voter last answered an enrolment.
     enrolled: BTreeMap<NodeId, Time>,
+    /// The voters that the last enrolment listed, unless it was too early to know of any.
+    announced: Option<Vec<NodeId>>,
     in_flight: BTreeMap<Slot, Given>,
     /// The membership in the last slot, if that ends the epoch.
     ending: Option<Arc<Membership>>,
@@ -107,6 +109,7 @@ impl Term {
         let enrolled = roll.voters().filter(|_| is_new_epoch).map(|it| (it, began)).collect();
         Term {
             enrolled,
+            announced: None,
             roll,
             inherited,
             recovery_window: RECOVERY_WINDOW_SLOTS,
@@ -235,10 +238,17 @@ impl Term {
         if cx.every(&mut self.next_enrolment, timeouts::request_resend(cx)) {
             let (ballot, roster) = (self.ballot(), self.roll.roster.clone());
             self.enrolled.retain(|_, at| cx.now.since(*at) < timeouts::peer_silence(cx));
-            let voters = self.enrolled.keys().copied().collect();
+            let voters = Vec::from_iter(self.enrolled.keys().copied());
+            let is_known = !voters.is_empty() || self.age(cx) >= timeouts::peer_silence(cx);
+            self.announced = is_known.then(|| voters.clone());
             let enrol = Message::Acceptor(ToAcceptor::Enrol { ballot, roster, committed, voters });
             cx.membership.clone().grid.acceptors().for_each(|node| cx.send(node, enrol.clone()));
         }
+    }
+
+    /// Whether each voter that the last enrolment listed has been heard from `since` that mark.
+    pub fn has_announced_live_voters(&self, since: Mark, cx: &mut Context) -> bool {
+        self.announced.as_ref().is_some_and(|all| all.iter().all(|&it| cx.has_passed(it, since)))
     }
 
     pub fn on_enrolled(&mut self, voter: NodeId, ballot: Ballot, cx: &Context) {

@@ -76,6 +76,16 @@ impl Membership {
         self.aliases.get(&key).cloned().unwrap_or(key)
     }
 
+    /// Counts `joined`, under all its names, as the machine `kept`.
+    pub fn join_hosts(&mut self, kept: &str, joined: &str) {
+        let (kept, joined) = (self.machine_key(kept), self.machine_key(joined));
+        if kept != joined {
+            let its_names = self.aliases.values_mut().filter(|it| **it == joined);
+            its_names.for_each(|it| it.clone_from(&kept));
+            self.aliases.insert(joined, kept);
+        }
+    }
+
     /// This reads every member, so a caller that asks many questions keeps the result.
     pub fn fault_sets(&self) -> FaultSets {
         let empty = |domain, name: &str| FaultSet { domain, name: name.into(), nodes: [].into() };

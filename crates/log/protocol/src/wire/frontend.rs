@@ -1,5 +1,6 @@
 //! What clients and nodes say to each other. A frame holds one or more of these, end to end.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -183,6 +184,8 @@ pub enum Admin {
     BackupFinished(String),
     /// Show your latest audit records.
     AuditTrail,
+    /// Since format 5: succeed if your machine has one of these addresses.
+    HasAddress(Vec<IpAddr>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -308,6 +308,8 @@ pub enum ToLeader {
     /// From a voter that holds a late proposal, since format 5: answer if you lead `ballot`, and know
     /// that the log is committed this far.
     Verify { ballot: Ballot, ticket: Ticket, committed: Slot },
+    /// From a replica, since format 5: the process that answers a [`Message::RollCall`].
+    PresentAs(Incarnation),
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.

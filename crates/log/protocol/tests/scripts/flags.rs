@@ -148,3 +148,15 @@ fn a_standby_that_missed_the_end_of_a_divergence_does_not_log_it_again() {
     c.run_ms(5000);
     assert!(c.leads("l2") && !has_flag(&mut c, Flag::Diverged));
 }
+
+#[test]
+fn the_start_of_a_new_replica_is_logged_once_though_healing_is_off() {
+    let mut c = Cluster::formatted(Shape { replicas: 3, ..MAJORITY });
+    let new = c.id("r3");
+    c.restart_all_with(|first| _ = first.flags.insert((Flag::Unstarted, new)));
+    c.run_ms(5000);
+    assert!(has_flag(&mut c, Flag::Unstarted));
+    c.run_ms(20_000);
+    assert!(!has_flag(&mut c, Flag::Unstarted));
+    assert_eq!(c.host("a1").cx.membership.epoch.0, 1);
+}

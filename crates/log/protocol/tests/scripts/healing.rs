@@ -115,3 +115,16 @@ fn a_spare_that_answers_but_copies_nothing_makes_way_for_the_next() {
         assert!(is_seated(&mut c, "a5"), "without {lost}");
     }
 }
+
+#[test]
+fn a_spare_that_keeps_crashing_as_it_copies_makes_way_for_the_next() {
+    let mut c = Cluster::new(Shape { spares: 2, ..MAJORITY });
+    c.reconfigure(|next| next.healing.delays = Some(HealingDelays::DEFAULT)).unwrap();
+    c.crash("a3");
+    for _ in 0..8 {
+        c.start("a4");
+        c.node("a4").disk_stalled = true;
+        c.run_ms(3000);
+    }
+    assert!(is_seated(&mut c, "a5"));
+}

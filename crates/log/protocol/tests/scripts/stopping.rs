@@ -74,3 +74,69 @@ fn a_stop_waits_neither_for_a_sound_grid_nor_for_a_leader_that_is_gone() {
         assert_eq!(stop_a2(&mut c), 100, "{down:?}");
     }
 }
+
+/// Stops these nodes at once, as on one machine, and starts them again when the last has gone.
+fn restart_machine(c: &mut Cluster, names: &[&str]) {
+    names.iter().for_each(|name| c.host(name).drain());
+    let mut running = names.to_vec();
+    for _ in 0..2000 {
+        if !running.is_empty() {
+            c.run_ms(1);
+        }
+        let drained = Vec::from_iter(running.extract_if(.., |name| c.host(name).is_drained()));
+        drained.into_iter().for_each(|name| c.crash(name));
+    }
+    names.iter().for_each(|name| c.restart_process(name));
+}
+
+#[test]
+fn a_machine_that_is_stopped_just_as_that_of_the_other_leader_node_dies_is_believed_afterwards() {
+    for [dead, stopped] in [["l2", "l1"], ["l1", "l2"]] {
+        for ms in (0..600).step_by(25) {
+            let mut c = Cluster::new(MAJORITY);
+            c.commit("x");
+            ["a1", "p1", dead].into_iter().for_each(|name| c.crash(name));
+            c.run_ms(ms);
+            restart_machine(&mut c, &["a2", "p2", stopped]);
+            c.run_until(&format!("a2 votes, {ms} ms after {dead}"), |c| c.is_voter("a2"));
+            assert_eq!(c.contents(), "x");
+        }
+    }
+}
+
+#[test]
+fn the_last_leaders_machine_can_be_stopped_at_any_point_of_a_change() {
+    for ms in (0..400).step_by(5) {
+        let mut c = begin_change_with_a1_down(MAJORITY);
+        c.crash("l2");
+        ["a2", "a3"].into_iter().for_each(|name| c.node(name).sync_ms = 40);
+        c.run_ms(ms);
+        restart_machine(&mut c, &["a2", "p1", "p2", "l1"]);
+        c.run_until(&format!("a2 votes, after a stop at {ms} ms"), |c| c.is_voter("a2"));
+        c.commit("x");
+    }
+}
+
+#[test]
+fn a_leader_node_stays_only_while_it_can_help() {
+    for (down, most_ms) in [(&[][..], 101), (&["l2", "a1"], 101), (&["l2", "a1", "a2", "a3"], 1000)]
+    {
+        let mut c = Cluster::new(MAJORITY);
+        down.iter().for_each(|name| c.crash(name));
+        c.run_ms(500);
+        c.host("l1").drain();
+        c.run_ms(most_ms);
+        assert!(c.host("l1").is_drained(), "{down:?}");
+    }
+}
+
+#[test]
+fn a_leader_that_stops_passes_over_a_standby_that_has_just_died() {
+    for [dead, alive] in [["l2", "l3"], ["l3", "l2"]] {
+        let mut c = Cluster::new(Shape { leaders: 3, ..MAJORITY });
+        c.crash(dead);
+        c.host("l1").drain();
+        c.run_ms(20);
+        assert!(c.leads(alive));
+    }
+}

@@ -18,7 +18,7 @@ use self::plan::{Plan, Proposal};
 use self::roll_call::{CALLS_PER_ABSENCE, RollCall};
 use super::Leader;
 use super::change::Change;
-use crate::membership::{Flag, HealingDelays, Repair};
+use crate::membership::{HealingDelays, Repair};
 use crate::wire::healing::HealerStatus;
 use crate::wire::message::Message;
 use crate::{Context, Membership, NodeId, Time};
@@ -143,15 +143,6 @@ impl Leader {
         let is_free = self.change.as_ref().is_none_or(Change::gives_way);
         if is_free && self.term.as_ref().is_some_and(|term| !term.is_ending()) {
             self.attempt_first_repair(delays, cx);
-            // The command that added a replica often makes another change soon, which logs this too.
-            let has_started = |node| self.healer.roll.calls_known(node) >= CALLS_PER_ABSENCE;
-            if cx
-                .membership
-                .with_flag(Flag::Unstarted)
-                .any(|it| has_started(it) && self.checkpoints.has_heard(it))
-            {
-                self.log_flags(cx);
-            }
         }
     }
 

@@ -84,6 +84,7 @@ impl Plan<'_> {
             !(self.is_serving(new)
                 || self.roll.is_absent(new)
                 || self.is_stuck(new)
+                || self.keeps_crashing(new)
                 || is_passed_over)
         };
         if pairs().any(|pair| is_rebuilding(&pair)) {
@@ -142,8 +143,9 @@ impl Plan<'_> {
             return is_judged.then_some(Ok(Repair::Remove(old)));
         }
         let unsaved = self.roll.calls_serving_unsaved(new);
-        let has_failed =
-            self.is_stuck(new) || self.roll.missed(new).max(unsaved) >= self.calls_to_rebuild;
+        let has_failed = self.is_stuck(new)
+            || self.keeps_crashing(new)
+            || self.roll.missed(new).max(unsaved) >= self.calls_to_rebuild;
         let others = Vec::from_iter(replicas.into_iter().filter(|&it| it != new));
         if has_failed
             && !self.is_serving(old)
@@ -161,6 +163,9 @@ impl Plan<'_> {
             return obstacle(&format!(
                 "the disk of its successor {new_name} is too full or too slow, or its link is bad"
             ));
+        }
+        if self.roll.calls_in_crash_loop(new) > 0 {
+            return obstacle(&format!("its successor {new_name} keeps restarting; see its log"));
         }
         if self.is_slow(new) && !self.roll.is_absent(new) {
             return obstacle(&format!("its successor {new_name} is slow to copy the shard"));
@@ -273,6 +278,10 @@ impl Plan<'_> {
 
     fn is_stuck(&self, replica: NodeId) -> bool {
         self.roll.word(replica).is_some_and(|word| word.state_limit_bytes == 0)
+    }
+
+    fn keeps_crashing(&self, successor: NodeId) -> bool {
+        self.roll.calls_in_crash_loop(successor) >= self.calls_to_rebuild
     }
 
     fn is_overdue(&self, acceptor: NodeId) -> bool {

@@ -6,12 +6,14 @@
 use std::collections::BTreeMap;
 
 use crate::wire::healing::Presence;
-use crate::{Membership, NodeId, Role};
+use crate::{Incarnation, Membership, NodeId, Role};
 
 /// A node is absent once it has missed this many roll calls.
 pub const CALLS_PER_ABSENCE: u64 = 10;
 /// A node is relied on once it has answered this many in a row.
 pub const STEADY_CALLS: u64 = 2;
+/// Fewer restarts than this may be an operator's, as in an upgrade.
+const CRASH_LOOP_RESTARTS: u32 = 3;
 
 #[derive(Default)]
 pub struct RollCall(BTreeMap<NodeId, Record>);
@@ -37,6 +39,16 @@ struct Record {
     /// How many calls it has answered since it was last saving, and in how many of those it served.
     without_saving: u64,
     serving_unsaved: u64,
+    /// For a replica: its latest process, and its restarts since it was last saving.
+    incarnation: Option<Incarnation>,
+    restarts: Option<Restarts>,
+}
+
+struct Restarts {
+    count: u32,
+    /// The value of [`Record::known`] at the first of them, and at the last.
+    first_call: u64,
+    last_call: u64,
 }
 
 impl RollCall {
@@ -45,6 +57,15 @@ impl RollCall {
             self.0.entry(node).and_modify(|record| record.is_heard_elsewhere = true);
         }
         self.0.entry(from).and_modify(|it| (it.last_word, it.has_answered) = (Some(word), true));
+    }
+
+    pub fn on_incarnation(&mut self, replica: NodeId, incarnation: Incarnation) {
+        let Some(it) = self.0.get_mut(&replica) else { return };
+        if it.incarnation.replace(incarnation).is_some_and(|before| before != incarnation) {
+            let (count, first_call) =
+                it.restarts.as_ref().map_or((0, it.known), |past| (past.count, past.first_call));
+            it.restarts = Some(Restarts { count: count + 1, first_call, last_call: it.known });
+        }
     }
 
     /// The node has shown in another way that it is at work.
@@ -67,7 +88,7 @@ impl RollCall {
         for (&node, it) in &mut self.0 {
             if is_saving(node) {
                 (it.saving, it.without_saving, it.serving_unsaved) = (it.saving + 1, 0, 0);
-                it.lost_successors = 0;
+                (it.lost_successors, it.restarts) = (0, None);
                 continue;
             }
             it.saving = 0;
@@ -151,6 +172,13 @@ impl RollCall {
 
     pub fn calls_serving_unsaved(&self, replica: NodeId) -> u64 {
         self.0.get(&replica).map_or(0, |it| it.serving_unsaved)
+    }
+
+    /// For how many calls the replica has kept restarting, with nothing saved in between.
+    pub fn calls_in_crash_loop(&self, replica: NodeId) -> u64 {
+        let restarts = self.0.get(&replica).and_then(|it| it.restarts.as_ref());
+        let crash_loop = restarts.filter(|it| it.count >= CRASH_LOOP_RESTARTS);
+        crash_loop.map_or(0, |it| it.last_call - it.first_call)
     }
 
     /// Whether the replica answers, but has been of no help to trimming for as long as an absence.

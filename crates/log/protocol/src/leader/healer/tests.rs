@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
 use crate::wire::healing::Presence;
-use crate::{Grid, Member, Placement, Role, ShardId, testing};
+use crate::{Grid, Incarnation, Member, Placement, Role, ShardId, testing};
 
 const DELAYS: HealingDelays = HealingDelays::DEFAULT;
 const ABSENCE: u64 = CALLS_PER_ABSENCE;
@@ -540,4 +540,31 @@ fn a_blank_node_beside_a_new_successor_is_judged_by_the_memory_that_it_has_left(
     assert_eq!(rig.heal(REBUILD + 1), "rebuilding yr0 on yb0");
     rig.word("yb1").state_limit_bytes = 500;
     assert_eq!(rig.heal(ABSENCE), "");
+}
+
+/// Restarts the successor `yb0` so many times, so many calls apart. Returns the repairs meanwhile.
+fn restart_successor(rig: &mut Rig, restarts: u64, calls: u64) -> String {
+    rig.stop("yr0");
+    assert_eq!(rig.heal(REBUILD), "rebuilding yr0 on yb0");
+    let successor = rig.named("yb0")[0];
+    let run = |number| {
+        rig.healer.roll.on_incarnation(successor, Incarnation(number));
+        rig.heal(calls)
+    };
+    (0..=restarts).map(run).collect()
+}
+
+#[test]
+fn a_successor_that_keeps_crashing_makes_way_for_the_next_spare() {
+    let repairs = restart_successor(&mut Rig::new(), REBUILD / ABSENCE + 1, ABSENCE);
+    assert_eq!(repairs, "removing yb0; rebuilding yr0 on yb1");
+}
+
+#[test]
+fn a_slow_successor_is_kept_if_it_restarts_seldom_or_for_a_short_time() {
+    assert_eq!(restart_successor(&mut Rig::new(), 2, 2 * REBUILD), "");
+    let mut rig = Rig::new();
+    assert_eq!(restart_successor(&mut rig, REBUILD / ABSENCE, ABSENCE), "");
+    assert!(rig.is_blocked_by("yb0 keeps restarting"));
+    assert_eq!(rig.heal(2 * REBUILD), "");
 }
