@@ -52,8 +52,8 @@ pub use episodes::{
 pub use faults::{simulate_restore_after_a_word, simulate_word_for_a_replaced_machine};
 pub use guest::{GuestRequest, simulate_guest};
 pub use healing::{
-    simulate_dwindling_shard, simulate_healing, simulate_large_healing, simulate_large_outage,
-    simulate_outage, simulate_shared_hosts,
+    simulate_bad_spare, simulate_dwindling_shard, simulate_healing, simulate_large_healing,
+    simulate_large_outage, simulate_outage, simulate_shared_hosts, simulate_stop,
 };
 pub use large::simulate_large;
 pub use lasting::{simulate_large_lasting, simulate_lasting, simulate_small_disks};

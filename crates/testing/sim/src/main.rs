@@ -7,11 +7,11 @@ use std::{panic, thread};
 use clap::{Parser, Subcommand, ValueEnum};
 use gridlog_sim::{
     Campaign, Conditions, Simulation, Size, census, current_seed, measure_growth, run_seeds,
-    simulate, simulate_catching_up, simulate_collapse, simulate_healing, simulate_large,
-    simulate_large_healing, simulate_large_lasting, simulate_large_outage, simulate_lasting,
-    simulate_outage, simulate_replacements, simulate_rolling_upgrade, simulate_service,
-    simulate_small_disks, simulate_starvation, simulate_starved_leader, simulate_tree,
-    simulate_upgrade,
+    simulate, simulate_bad_spare, simulate_catching_up, simulate_collapse, simulate_healing,
+    simulate_large, simulate_large_healing, simulate_large_lasting, simulate_large_outage,
+    simulate_lasting, simulate_outage, simulate_replacements, simulate_rolling_upgrade,
+    simulate_service, simulate_small_disks, simulate_starvation, simulate_starved_leader,
+    simulate_stop, simulate_tree, simulate_upgrade,
 };
 
 #[global_allocator]
@@ -54,6 +54,12 @@ struct Args {
     /// With --healing, lose a zone and a node in place of the storm, and require service meanwhile
     #[arg(long, requires = "healing")]
     outages: bool,
+    /// With --healing, lose a host beside a spare that is full, hung, starved or keeps crashing
+    #[arg(long, requires = "healing", conflicts_with_all = ["outages", "large"])]
+    bad_spares: bool,
+    /// With --healing, stop a host or zone, and compare the result with what `health` has said
+    #[arg(long, requires = "healing", conflicts_with_all = ["outages", "large", "bad_spares"])]
+    stops: bool,
     /// Make the nodes behave as those of a large cluster do
     #[arg(long, conflicts_with_all = ["tree", "service", "replacements", "small_disks", "upgrade"])]
     large: bool,
@@ -113,6 +119,8 @@ impl Args {
             _ if self.lasting => (simulate_lasting, "--lasting "),
             _ if self.rolling => (simulate_rolling_upgrade, "--rolling "),
             _ if self.upgrade => (simulate_upgrade, "--upgrade "),
+            _ if self.bad_spares => (simulate_bad_spare, "--healing --bad-spares "),
+            _ if self.stops => (simulate_stop, "--healing --stops "),
             _ if self.outages && self.large => {
                 (simulate_large_outage, "--healing --outages --large ")
             }

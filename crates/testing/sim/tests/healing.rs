@@ -3,8 +3,8 @@
 use std::thread;
 
 use gridlog_sim::{
-    Simulation, run_seeds, simulate_dwindling_shard, simulate_healing, simulate_large_healing,
-    simulate_outage, simulate_shared_hosts,
+    Simulation, run_seeds, simulate_bad_spare, simulate_dwindling_shard, simulate_healing,
+    simulate_large_healing, simulate_outage, simulate_shared_hosts, simulate_stop,
 };
 
 const REPAIRS: [&str; 5] =
@@ -41,6 +41,20 @@ fn a_cluster_gets_through_outages_unaided_and_with_few_changes() {
 fn a_shard_of_which_only_a_successor_is_left_is_rebuilt_and_trimmed_again() {
     let campaign = run_seeds(simulate_dwindling_shard, 0..6, 2, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
+}
+
+#[test]
+fn a_layout_becomes_whole_beside_spares_that_are_full_hung_starved_or_crashing() {
+    let campaign = run_seeds(simulate_bad_spare, 0..16, 4, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+}
+
+#[test]
+fn stopping_a_host_or_zone_does_what_health_has_said() {
+    let campaign = run_seeds(simulate_stop, 0..48, 4, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    let outcomes = ["stops_harmless", "stops_of_trimming", "stops_of_service"];
+    assert!(outcomes.iter().all(|it| campaign.reach.contains_key(it)), "{campaign}");
 }
 
 /// In this seed an acceptor copies a lone vote of a past epoch. The oracle's own tests script that.

@@ -3,8 +3,10 @@
 //! The storm here judges safety. Its delays are so short that the healer often takes a paused or
 //! slow node for dead. [`outages`] judges whether the healer helps.
 
+mod bad_spares;
 mod outages;
 mod shared_hosts;
+mod stops;
 
 use std::sync::Arc;
 
@@ -13,8 +15,10 @@ use gridlog_protocol::{Membership, NodeId, Role, Settings, ShardId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+pub use self::bad_spares::simulate_bad_spare;
 pub use self::outages::{simulate_dwindling_shard, simulate_large_outage, simulate_outage};
 pub use self::shared_hosts::simulate_shared_hosts;
+pub use self::stops::simulate_stop;
 use crate::agenda::Event;
 use crate::connections::endpoint;
 use crate::env::{Env, PATIENCE};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::membership::HealingDelays;
-use gridlog_protocol::{NodeId, Role, Settings, ShardId, Time};
+use gridlog_protocol::{Membership, NodeId, Role, Settings, ShardId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -24,7 +24,7 @@ const ABSENCE: Duration = Duration::from_secs(1);
 const DELAYS: HealingDelays = HealingDelays { absence_ms: 1_000, rebuild_ms: 30_000 };
 const LENGTH: Duration = Duration::from_secs(16);
 /// How long a request may take.
-const PROMPT: Duration = Duration::from_millis(500);
+pub(super) const PROMPT: Duration = Duration::from_millis(500);
 
 /// Consecutive seeds go through the kinds of outage in turn.
 pub fn simulate_outage(seed: u64, trace: bool) -> Result<Run, Violation> {
@@ -57,8 +57,6 @@ fn judge(
     seed: u64,
     trace: bool,
 ) -> Result<Run, Violation> {
-    // A run that panicked on this thread may have left some.
-    machine::take_witnessed();
     let mut world = world(fan_out, SmallRng::seed_from_u64(seed), trace);
     run_for(ABSENCE * 2, &mut world)?;
     let most_changes = outage(&mut world)?;
@@ -137,7 +135,7 @@ fn lose_two_zones(world: &mut World) -> Result<u32, Violation> {
 }
 
 /// Requests are answered promptly, and the log is trimmed.
-fn require_service(world: &mut World) -> Verdict {
+pub(super) fn require_service(world: &mut World) -> Verdict {
     let (slot, from) = (world.env.oracle.log.end(), world.env.now);
     run_for(ABSENCE * 4, world)?;
     let clients = world.env.scenario.clients;
@@ -148,16 +146,29 @@ fn require_service(world: &mut World) -> Verdict {
     Ok(())
 }
 
-fn run_for(length: Duration, world: &mut World) -> Verdict {
+pub(super) fn run_for(length: Duration, world: &mut World) -> Verdict {
     world.run_until(world.env.now + length)
 }
 
 fn world(fan_out: usize, mut rng: SmallRng, trace: bool) -> World {
     let mut first = layout(3, 2, 1, &mut rng);
     first.healing.delays = Some(DELAYS);
+    timed_world(first, LENGTH, fan_out, rng, trace)
+}
+
+/// A world with no faults of its own, in which clients time their requests for `length`.
+pub(super) fn timed_world(
+    first: Membership,
+    length: Duration,
+    fan_out: usize,
+    rng: SmallRng,
+    trace: bool,
+) -> World {
+    // A run that panicked on this thread may have left some.
+    machine::take_witnessed();
     let mut scenario = Scenario {
         first: Arc::new(first),
-        calm_at: Time::default() + LENGTH,
+        calm_at: Time::default() + length,
         tiny_share: 0.0,
         clients: 3,
         think: PATIENCE,

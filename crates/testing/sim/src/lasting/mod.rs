@@ -24,8 +24,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::faults::{Fault, KINDS};
-pub use self::hardware::Fate;
 use self::hardware::Hardware;
+pub use self::hardware::{DiskFault, Fate};
 use self::requests::Requests;
 use crate::env::{Env, PATIENCE};
 use crate::machine::{self, Plan};
