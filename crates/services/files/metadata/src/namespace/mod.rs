@@ -525,6 +525,7 @@ impl Namespace {
         if self.is_paused(at, command) {
             return Err(Redirect::Paused.into());
         }
+        self.check_may_collect(at, op, path)?;
         let may_be_unusual = is_compound(&op)
             || matches!(op, Op::UpdateHeld { .. } | Op::LeaseHeld { .. })
             || !self.disposal.with_trash.is_empty();

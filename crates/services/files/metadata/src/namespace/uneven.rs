@@ -17,13 +17,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridlog_machine::{Actions, PartitionId, codec};
+use gridlog_machine::{Actions, Moment, PartitionId, codec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::Namespace;
 use super::collection::QUEUE_ID;
 use super::trash::Disposal;
-use crate::api::{MAX_NUMBER, partition_of, volume_of};
+use super::{Namespace, format_4};
+use crate::api::{Error, MAX_NUMBER, Op, partition_of, volume_of};
 use crate::hidden::{family_of, is_hidden};
 use crate::layout::{Ledger, Row, SplitDirectory};
 use crate::path::Path;
@@ -121,6 +121,23 @@ impl Namespace {
         let volume = volume_of(path.as_str());
         let has = |name: &str| self.disputed.checked().contains(name);
         !self.disputed.is_empty() && (has(volume) || has(&family_of(volume)))
+    }
+
+    /// A disputed volume must not begin to collect. Its files may share IDs with live ones, and it could
+    /// neither stop again nor be deleted.
+    #[inline]
+    pub(super) fn check_may_collect(
+        &self,
+        at: Moment,
+        op: Op<'_>,
+        path: Path<'_>,
+    ) -> Result<(), Error> {
+        let begins = matches!(op, Op::CollectSet { collection: Some(_), .. });
+        if begins && !format_4::governs(at) && self.is_disputed(path) {
+            Err(Error::Invalid)
+        } else {
+            Ok(())
+        }
     }
 
     /// For a volume of which nothing is left here.

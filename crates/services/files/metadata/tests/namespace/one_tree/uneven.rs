@@ -75,6 +75,18 @@ fn a_volume_with_two_owners_for_a_range_refuses_transactions_and_can_be_read_and
     service.run(create("/w/x", 0)).unwrap();
 }
 
+#[test]
+fn a_disputed_volume_does_not_begin_to_collect_and_so_can_be_deleted() {
+    let mut service = Service::with(&["/v/"]);
+    let spread_out = |it: &mut Service| {
+        it.split("/v");
+        it.transfer("/v", "m", None, A);
+    };
+    assert_eq!(restore(&mut service, home(), spread_out), ["v"]);
+    assert_eq!(service.run(ON), Err(Error::Invalid));
+    service.run(purge("/v")).unwrap();
+}
+
 fn names(service: &mut Service, path: &str) -> Vec<String> {
     service.page(path, "", None).0.into_iter().map(|entry| entry.name).collect()
 }

@@ -1,0 +1,48 @@
+"""An `undelete` brings an entry back with the ID that the trash listed, also after an uneven restore.
+
+A directory is renamed to another shard and deleted there, after the first shard's end.
+
+CONTROL=1 has both shards end after that.
+"""
+
+import shutil
+import time
+
+from harness.case import CONTROL, main
+from harness.cluster import ONE_OF_EACH, Launched, NodeByNode
+from harness.programs import site
+
+EARLY = "replica-0-0"
+
+
+def scenario():
+    backup = site.path("backups", "last")
+    with NodeByNode(*ONE_OF_EACH, "--shards", 2) as cluster:
+        cluster.start_all()
+        cluster.load(["/a/", "/a/d/", "/b/"])
+        cluster.put("/a", 0)
+        cluster.put("/b", 1)
+        time.sleep(1)
+        shutil.copytree(cluster.checkpoints(EARLY), cluster.path("early"))
+        client = cluster.client()
+        client.must("trash_set", path="/b", keep_s=3600)
+        client.rename("/a/d", "/b/d")
+        client.must("delete", path="/b/d")
+        time.sleep(1)
+        cluster.kill(*cluster.members)
+        if not CONTROL:
+            shutil.rmtree(cluster.checkpoints(EARLY))
+            shutil.move(cluster.path("early"), cluster.checkpoints(EARLY))
+        cluster.start(*cluster.named("replica"))
+        time.sleep(2)
+        cluster.run("backup", "--from-replicas", "--uneven", "--to", backup)
+    site.run("restore", "--from", backup, "--dir", site.path("restored"), "--base-port", site.ports())
+    with Launched(name="restored") as cluster:
+        client = cluster.client()
+        listed = client.must("trash_list", path="/b")["entries"][0]["id"]
+        client.must("undelete", id=listed, to="/b/d")
+        found = client.must("stat", path="/b/d")["id"]
+        return found != listed, f"the trash listed the ID {listed}, and the directory came back as {found}"
+
+
+main(scenario)
