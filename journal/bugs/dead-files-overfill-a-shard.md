@@ -7,7 +7,7 @@
 **Cause.** A dead file's row has a name of 18 bytes and two dates, so it is larger than a file with a short name. No delete is refused.
 
 **Fix.** The store sums how much each file would gain, and a volume that collects reserves that (`Costs::reserved_bytes`). The state now stays at 46 MiB.
-A reservation counts only up to the limit. Otherwise turning collection on, or an upgrade, could stop every volume for memory that nobody has taken.
+A reservation counts only up to [just under the limit](collection-stops-other-volumes.md). Otherwise turning collection on, or an upgrade, could stop every volume for memory that nobody has taken.
 
 **What remains.** A volume may already be too large for its rows when collection is turned on, or when 0.2.0 is upgraded. It stops at once, but deleting it
 faster than its collector works still overfills the shard. To refuse `collect_set`, the log would have to know the free memory. A reaper that waits for the collector would

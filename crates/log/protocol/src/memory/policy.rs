@@ -42,10 +42,11 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// Counts memory that is reserved and not yet taken. A reservation can appear all at once, so it counts
-    /// only up to the limit, and leaves the grace to the smallest accounts.
+    /// Counts memory that is reserved and not yet taken. A reservation can appear all at once, so it always
+    /// leaves enough for accounts of up to a sixteenth of the limit to go on, as a lone full account does.
     pub fn reserve(&mut self, bytes: u64, limit_bytes: u64) {
-        self.state_bytes += bytes.min(limit_bytes.saturating_sub(self.state_bytes));
+        let most_bytes = limit_bytes - limit_bytes / SIZE_PER_FREE_BYTE.pow(2);
+        self.state_bytes += bytes.min(most_bytes.saturating_sub(self.state_bytes));
     }
 
     /// What should be stopped under this limit, given what is stopped at present.

@@ -109,7 +109,7 @@ fn a_removed_replica_restricts_nothing_even_by_a_report_that_comes_later() {
 
 #[test]
 fn a_reservation_beyond_the_limit_stops_its_account_and_no_small_one() {
-    let mut usage = Usage { state_bytes: LIMIT / 10 * 8, ..usage(&[LIMIT / 10 * 16, MIB]) };
+    let mut usage = Usage { state_bytes: LIMIT / 10 * 8, ..usage(&[LIMIT / 10 * 16, LIMIT / 20]) };
     usage.reserve(LIMIT / 10 * 8, LIMIT);
     let restriction = usage.restriction(LIMIT, &Restriction::None);
     assert_eq!([0, 1].map(|id| restriction.stops(PartitionId(id))), [true, false]);
