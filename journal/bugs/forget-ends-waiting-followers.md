@@ -1,11 +1,19 @@
 # forget-ends-waiting-followers
 
-**Open.** An independent test of the fixes found it, and its fault case has the same name.
+**Found by** an independent test of the fix of [deleted-streams-fill-a-shard-for-good](deleted-streams-fill-a-shard-for-good.md), which caused it.
 
 **How it showed.** A follower waited for a stream that had never existed. After `stream forget` it ended with `not_found`, and never got the first record.
 
-**Cause.** The follower has seen the name end at 0, and then sees it end at the partition's floor.
+**Cause.** The follower saw the name end at 0, and then at the partition's floor. It would see the same if the stream had been made, deleted and forgotten between two polls.
 
-**Why it is not fixed.** The answers are the same if the stream was made, deleted and forgotten between two polls. A follower that went on would then skip records
-in silence, which is worse than a false error. To tell the two apart, a floor would have to keep when its newest stream was deleted, and a follower
-would have to say when it last asked. Neither is stored or sent today.
+**Fix.** From format 5, a partition keeps the log position of its last delete. A follower asks with `Op::Follow`, is told that position while its stream is absent, and sends it with its next poll.
+If it is unchanged, no records have been deleted meanwhile, so the follower moves up to the floor. A gateway passes the new position on as an empty page.
+
+Simply going on was rejected, since it can skip records in silence.
+
+**Where it stops.** A follower still gets the error if a stream of its partition was deleted, and a `forget` ran, both between two of its polls. So does one that comes back with
+only a position after a `forget`, as a gateway's caller does if the `forget` falls between two of its reads. The cluster then cannot tell whether records were missed.
+
+**Test.** The fault case of this name, and `a_waiting_follower_passes_over_a_floor_only_if_it_has_missed_nothing`.
+
+**Cost.** 16 bytes for each partition in memory, and up to 8 in its checkpoint.

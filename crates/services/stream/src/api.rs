@@ -60,6 +60,15 @@ pub enum Op<'a> {
     Forget,
     /// Asks any one partition how many streams that would forget.
     CountDeleted,
+    /// A read by a follower that may have to wait for the stream. It needs format 5.
+    ///
+    /// `last_delete` is that of the follower's last [`Answer::Absent`]. If it is still the same, the follower
+    /// has missed no deleted records, and so may pass over the positions that a `Forget` has skipped.
+    #[strum(serialize = "read")]
+    Follow {
+        from: Option<u64>,
+        last_delete: Option<u64>,
+    },
 }
 
 /// How much a stream keeps.
@@ -133,6 +142,12 @@ pub enum Answer<'a> {
     },
     /// A number of deleted streams.
     Count(u64),
+    /// The stream does not exist, and its follower has missed nothing. It would be made at `end`.
+    Absent {
+        end: u64,
+        /// The log position at which its partition last deleted a stream.
+        last_delete: u64,
+    },
 }
 
 /// Why the service refused a request. The request has changed nothing.
@@ -204,7 +219,10 @@ impl<'a> Request<'a> {
     }
 
     pub fn is_read(&self) -> bool {
-        matches!(self.op, Op::Read { .. } | Op::Info | Op::List { .. } | Op::CountDeleted)
+        matches!(
+            self.op,
+            Op::Read { .. } | Op::Follow { .. } | Op::Info | Op::List { .. } | Op::CountDeleted
+        )
     }
 
     /// Whether it may be sent to `partition`.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use gridlog_log_client::{Call, Client, Failure, Identity};
-use gridlog_machine::{MachineId, MachineMismatch, PartitionId, Route, codec};
+use gridlog_machine::{LogFormat, MachineId, MachineMismatch, PartitionId, Route, codec};
 use gridlog_protocol::Seq;
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 
@@ -109,11 +109,7 @@ impl Streams {
         from: Option<u64>,
         max_bytes: u32,
     ) -> Result<Page, Error> {
-        let answer = self.send(stream, Op::Read { from, max_bytes }).await?;
-        let Answer::Page { first, next, end, packed } = decode(&answer)? else {
-            return Err(Error::Unreadable);
-        };
-        Ok(Page { positions: first..next, end, records_at: answer.len() - packed.len(), answer })
+        Page::of(self.send(stream, Op::Read { from, max_bytes }).await?)
     }
 
     /// Follows a stream from a position, or else from the oldest that is kept. The stream need not
@@ -123,6 +119,7 @@ impl Streams {
             streams: self.clone(),
             stream: stream.into(),
             next: from,
+            last_delete: None,
             backlog: None,
             ahead: VecDeque::new(),
             time_per_page: Duration::ZERO,
@@ -206,6 +203,13 @@ pub struct Page {
 }
 
 impl Page {
+    fn of(answer: Vec<u8>) -> Result<Page, Error> {
+        let Answer::Page { first, next, end, packed } = decode(&answer)? else {
+            return Err(Error::Unreadable);
+        };
+        Ok(Page { positions: first..next, end, records_at: answer.len() - packed.len(), answer })
+    }
+
     /// Each record, with its position.
     pub fn records(&self) -> impl Iterator<Item = (u64, &[u8])> {
         let records = unpack(&self.answer[self.records_at..]);
@@ -232,6 +236,8 @@ pub struct Follower {
     streams: Streams,
     stream: String,
     next: Option<u64>,
+    /// Set while it waits for the stream to be made. See [`Op::Follow`].
+    last_delete: Option<u64>,
     /// Set if the last page did not reach the stream's end.
     backlog: Option<Backlog>,
     /// Pages that have been read early, in order. They may overlap, and have gaps between them.
@@ -260,9 +266,20 @@ impl Follower {
         if let Some(page) = self.take_ahead() {
             return Ok(page);
         }
-        let mut wait = FOLLOW_WAIT.start;
         loop {
-            if let Some(page) = self.poll().await?.filter(|page| !page.positions.is_empty()) {
+            if let Some(page) = self.wait().await? {
+                return Ok(page);
+            }
+        }
+    }
+
+    /// Polls until its [position](Self::position) changes. That gives no records if the position at
+    /// which the stream will be made has risen, as it may when deleted streams are forgotten.
+    pub async fn wait(&mut self) -> Result<Option<Page>, Error> {
+        let (before, mut wait) = (self.next, FOLLOW_WAIT.start);
+        loop {
+            let page = self.poll().await?.filter(|page| !page.positions.is_empty());
+            if self.next != before {
                 return Ok(page);
             }
             tokio::time::sleep(wait).await;
@@ -272,16 +289,23 @@ impl Follower {
 
     /// Asks once, without waiting. The page may be empty, and is `None` until the stream exists.
     pub async fn poll(&mut self) -> Result<Option<Page>, Error> {
-        let is_at = |end| self.next.is_none_or(|next| next == end);
-        let began = Instant::now();
-        let outcome = self.streams.read(&self.stream, self.next).await;
+        let (from, began) = (self.next, Instant::now());
+        let op = match self.streams.client.format() >= Some(LogFormat::V5) {
+            true => Op::Follow { from, last_delete: self.last_delete },
+            false => Op::Read { from, max_bytes: MAX_PAGE_BYTES },
+        };
+        let outcome = self.streams.send(&self.stream, op).await;
         self.time_per_page = began.elapsed();
-        let (next, page) = match outcome {
-            Ok(page) => (page.positions.end, Some(page)),
-            Err(Error::Rejected(Rejection::NotFound)) if is_at(0) => (0, None),
-            Err(Error::Rejected(Rejection::Deleted { end })) if is_at(end) => (end, None),
+        let (answer, is_at) = (outcome?, |end| from.is_none_or(|from| from == end));
+        let (next, last_delete, page) = match decode(&answer) {
+            Ok(Answer::Page { next, .. }) => (next, None, Some(Page::of(answer)?)),
+            Ok(Answer::Absent { end, last_delete }) => (end, Some(last_delete), None),
+            Ok(_) => return Err(Error::Unreadable),
+            Err(Error::Rejected(Rejection::NotFound)) if is_at(0) => (0, None, None),
+            Err(Error::Rejected(Rejection::Deleted { end })) if is_at(end) => (end, None, None),
             Err(error) => return Err(error),
         };
+        self.last_delete = last_delete;
         (self.next, self.backlog) = (Some(next), page.as_ref().and_then(Page::backlog));
         Ok(page)
     }

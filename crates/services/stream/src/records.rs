@@ -241,6 +241,25 @@ impl Records {
         self.sealed_size_bytes + self.tail.size_bytes()
     }
 
+    /// Copies the chunks from the one with `position` on to new allocations, and takes their sizes off the
+    /// budget. Returns the position from which to go on if the budget ends first.
+    pub fn relocate(&mut self, mut position: u64, budget_bytes: &mut u64) -> Option<u64> {
+        // While a clone shares the map, a change copies the chunk and each node on its way.
+        let old = self.sealed.clone();
+        let mut chunks = old.range(position + 1..);
+        while *budget_bytes > 0 {
+            let Some((end, before)) = chunks.next() else {
+                self.tail = Arc::new(Chunk::clone(&self.tail));
+                *budget_bytes = budget_bytes.saturating_sub(self.tail.size_bytes());
+                return None;
+            };
+            let bytes = self.sealed.get_mut(end)?.size_bytes();
+            self.sealed_size_bytes = self.sealed_size_bytes - before.size_bytes() + bytes;
+            (position, *budget_bytes) = (*end, budget_bytes.saturating_sub(bytes));
+        }
+        Some(position)
+    }
+
     /// Whether every chunk, and each total over them, is what the records' bytes make it.
     pub fn is_sound(&self) -> bool {
         let (mut again, mut digest) = (Chunk::empty(self.held_from()), 0u64);

@@ -1,5 +1,6 @@
 //! One partition of the service: the streams whose names hash to it.
 
+mod compaction;
 mod tombstones;
 
 use std::io;
@@ -43,6 +44,8 @@ pub struct Store {
     /// Sums over the streams.
     digest: u64,
     bytes_by_account: Vec<(PartitionId, u64)>,
+    /// The log position of the last delete of a stream that had records. It is zero before format 5.
+    last_delete: Checked<u64>,
 }
 
 #[derive(Clone)]
@@ -73,14 +76,15 @@ impl StateMachine for Store {
     const PARTS: Parts<Self> = Parts::NONE.with_costs().with_reclaiming().with_labels();
 
     fn new(partition: PartitionId) -> Store {
-        let partition = Checked::new(partition);
-        Store { partition, streams: Default::default(), digest: 0, bytes_by_account: Vec::new() }
+        let (streams, digest, bytes_by_account, last_delete) = Default::default();
+        Store { partition: Checked::new(partition), streams, digest, bytes_by_account, last_delete }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
         // Format 4 did not know these, and so did not judge their names.
         let is_unknown = at.format < LogFormat::V5
-            && codec::decode::<Request>(command).is_ok_and(|it| it.is_about_deleted());
+            && codec::decode::<Request>(command)
+                .is_ok_and(|it| it.is_about_deleted() || matches!(it.op, Op::Follow { .. }));
         let request = if is_unknown { Err(Rejection::Invalid) } else { self.own(command) };
         let answer = request.and_then(|request| self.write(request, at));
         codec::append(&answer.unwrap_or_else(Answer::Rejected), result);
@@ -93,7 +97,7 @@ impl StateMachine for Store {
     }
 
     fn digest(&self) -> u64 {
-        self.digest
+        self.digest.wrapping_add(*self.last_delete)
     }
 
     fn size_bytes(&self) -> u64 {
@@ -101,7 +105,11 @@ impl StateMachine for Store {
     }
 
     fn checkpoint(&self, to: &mut dyn io::Write) -> io::Result<()> {
-        write_piece(&codec::encode(&(self.streams.size() as u64)), to)?;
+        let mut head = codec::encode(&(self.streams.size() as u64));
+        if *self.last_delete != 0 {
+            codec::append(&self.last_delete, &mut head);
+        }
+        write_piece(&head, to)?;
         for (name, Stream { retention, records, numbering, is_deleted, .. }) in &self.streams {
             let (held_from, first, end) = (records.held_from(), records.first(), records.end());
             let header = Header { name, retention: *retention, held_from, first, end };
@@ -122,7 +130,11 @@ impl StateMachine for Store {
 
     fn restore(partition: PartitionId, from: &mut dyn io::BufRead) -> io::Result<Store> {
         let (mut store, mut header, mut chunk) = (Store::new(partition), Vec::new(), Vec::new());
-        let count: u64 = codec::decode(read_piece(from, &mut header)?).map_err(invalid)?;
+        let mut head = read_piece(from, &mut header)?;
+        let count: u64 = codec::take(&mut head).map_err(invalid)?;
+        if !head.is_empty() {
+            store.last_delete = codec::decode(head).map_err(invalid)?;
+        }
         for _ in 0..count {
             let mut piece = read_piece(from, &mut header)?;
             let Header { name, retention, held_from, first, end } =
@@ -161,7 +173,7 @@ impl StateMachine for Store {
             }
             digest = digest.wrapping_add(stream.digest());
         }
-        if digest == self.digest {
+        if digest == self.digest && self.last_delete.is_intact() {
             Ok(())
         } else {
             Err("its streams do not match their digest".into())
@@ -193,6 +205,10 @@ impl Reclaiming for Store {
     fn is_dormant(&self) -> bool {
         self.streams.size() <= MOST_DORMANT_TOMBSTONES
             && self.streams.values().all(|it| it.is_deleted)
+    }
+
+    fn compact(&mut self, cursor: &[u8], budget_bytes: &mut u64) -> Option<Vec<u8>> {
+        self.relocate(cursor, budget_bytes)
     }
 }
 
@@ -258,12 +274,15 @@ impl Store {
                     (stream.retention, stream.is_deleted) = (Retention::DEFAULT, true);
                 });
                 if at.format >= LogFormat::V5 {
-                    self.shorten_tombstone(name, end);
+                    self.shorten_tombstone(name);
+                    if end > 0 {
+                        self.last_delete.set(at.position.0);
+                    }
                 }
                 Ok(Answer::Deleted)
             }
             Op::Forget => Ok(Answer::Count(self.forget(name))),
-            Op::Read { .. } | Op::Info | Op::List { .. } | Op::CountDeleted => {
+            Op::Read { .. } | Op::Follow { .. } | Op::Info | Op::List { .. } | Op::CountDeleted => {
                 Err(Rejection::Invalid)
             }
         }
@@ -354,6 +373,9 @@ impl Store {
         let stream = || self.find(request.stream);
         match request.op {
             Op::Read { from, max_bytes } => stream()?.read(from, max_bytes, result),
+            Op::Follow { from, last_delete } => {
+                self.follow(request.stream, from, last_delete, result)
+            }
             Op::Info => stream().map(|it| codec::append(&Answer::Info(it.info()), result)),
             Op::List { after } => {
                 self.list(request.stream, after, result);
@@ -370,6 +392,28 @@ impl Store {
             | Op::Delete { .. }
             | Op::Forget => Err(Rejection::Invalid),
         }
+    }
+
+    /// Appends the answer to an [`Op::Follow`].
+    fn follow(
+        &self,
+        name: &str,
+        mut from: Option<u64>,
+        seen_delete: Option<u64>,
+        result: &mut Vec<u8>,
+    ) -> Result<(), Rejection> {
+        let (stream, last_delete) = (self.get(name), *self.last_delete.checked());
+        // A floor has an offset of zero, and so has a stream that was made from one, until it is trimmed.
+        let untrimmed = stream.filter(|it| it.records.first().offset == 0);
+        if let Some(stream) = untrimmed.filter(|_| seen_delete == Some(last_delete)) {
+            from = from.max(Some(stream.info().first));
+        }
+        let end = stream.map_or(0, |it| it.info().end);
+        if stream.is_none_or(|it| it.is_deleted) && from.is_none_or(|from| from == end) {
+            codec::append(&Answer::Absent { end, last_delete }, result);
+            return Ok(());
+        }
+        self.find(name)?.read(from, MAX_PAGE_BYTES, result)
     }
 
     /// Appends an encoded [`Answer::Listing`], which names nothing outside `top`.

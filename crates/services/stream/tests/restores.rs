@@ -9,26 +9,31 @@ const SECOND: u64 = 1 << 48;
 const FOURTH: u64 = 3 << 48;
 
 struct Cluster {
+    name: &'static str,
     store: Store,
     at: Moment,
 }
 
 impl Cluster {
     fn new() -> Cluster {
-        Cluster { store: Store::new(PartitionId::of(b"s")), at: start_of(0) }
+        Cluster::with("s")
+    }
+
+    fn with(name: &'static str) -> Cluster {
+        Cluster { name, store: Store::new(PartitionId::of(name.as_bytes())), at: start_of(0) }
     }
 
     fn restored_as(&self, generation: u8) -> Cluster {
         let mut saved = Vec::new();
         self.store.checkpoint(&mut saved).unwrap();
-        let store = Store::restore(PartitionId::of(b"s"), &mut &saved[..]).unwrap();
+        let store = Store::restore(PartitionId::of(self.name.as_bytes()), &mut &saved[..]).unwrap();
         assert_eq!((store.digest(), store.audit()), (self.store.digest(), Ok(())));
-        Cluster { store, at: start_of(generation) }
+        Cluster { name: self.name, store, at: start_of(generation) }
     }
 
     /// The first position in the answer, and the next one if it has that.
     fn run(&mut self, op: Op<'_>) -> Result<(u64, u64), Rejection> {
-        let (request, mut result) = (Request { stream: "s", op }, Vec::new());
+        let (request, mut result) = (Request { stream: self.name, op }, Vec::new());
         match request.is_read() {
             true => self.store.read(0, &codec::encode(&request), &mut result),
             false => self.store.apply(self.at, &codec::encode(&request), &mut result),
@@ -105,4 +110,17 @@ fn positions_do_not_jump_in_format_4() {
     assert_eq!(cluster.append(2, None), Ok(0));
     cluster.at.format = LogFormat::V5;
     assert_eq!(cluster.append(2, Some(2)), Ok(SECOND));
+}
+
+#[test]
+fn the_gap_outlasts_a_delete_however_long_the_name_is() {
+    for name in ["s", "jobs/a-name-that-is-longer-than-its-hash"] {
+        let mut old = Cluster::with(name);
+        old.append(3, None).unwrap();
+        let mut new = old.restored_as(1);
+        new.append(1, None).and(new.run(Op::Delete { if_end: None })).unwrap();
+        let mut new = new.restored_as(1);
+        assert_eq!(new.append(1, None), Ok(SECOND + 1));
+        assert_eq!(new.read(5), Err(Rejection::BeyondEnd { end: 3 }), "{name}");
+    }
 }

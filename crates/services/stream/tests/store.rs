@@ -71,7 +71,9 @@ impl Model {
                 *self = Model { first: end, is_deleted: true, ..Model::NEW };
                 return Ok(codec::encode(&Answer::Deleted));
             }
-            Op::List { .. } | Op::Forget | Op::CountDeleted => unreachable!("not about one stream"),
+            Op::List { .. } | Op::Forget | Op::CountDeleted | Op::Follow { .. } => {
+                unreachable!("not about one stream")
+            }
             Op::Append { if_end, .. } => {
                 let costs = records.iter().map(|it| cost(it));
                 let is_full = match when_full {

@@ -10,6 +10,8 @@ const DELETE: Op<'_> = Op::Delete { if_end: None };
 struct Partition {
     store: Store,
     at: Moment,
+    /// What a follower that is waiting would send.
+    next_poll: Op<'static>,
 }
 
 /// Names that begin so, and are all in one partition.
@@ -21,12 +23,14 @@ fn names<const N: usize>(prefix: &str) -> [String; N] {
 
 impl Partition {
     fn new() -> Partition {
-        Partition { store: Store::new(HERE), at: Moment::new(Position(1), 1, 0, 0) }
+        let next_poll = Op::Follow { from: None, last_delete: None };
+        Partition { store: Store::new(HERE), at: Moment::new(Position(1), 1, 0, 0), next_poll }
     }
 
     /// Restarts after each request.
     fn run(&mut self, stream: &str, op: Op<'_>) -> Result<u64, Rejection> {
         let (request, mut result) = (Request { stream, op }, Vec::new());
+        self.at.position.0 += 1;
         match request.is_read() {
             true => self.store.read(0, &codec::encode(&request), &mut result),
             false => self.store.apply(self.at, &codec::encode(&request), &mut result),
@@ -37,6 +41,11 @@ impl Partition {
         match codec::decode(&result).unwrap() {
             Answer::Rejected(rejection) => Err(rejection),
             Answer::Appended { first: number } | Answer::Count(number) => Ok(number),
+            Answer::Page { first, .. } => Ok(first),
+            Answer::Absent { end, last_delete } => {
+                self.next_poll = Op::Follow { from: Some(end), last_delete: Some(last_delete) };
+                Ok(end)
+            }
             _ => Ok(0),
         }
     }
@@ -96,4 +105,30 @@ fn format_4_does_not_know_how_to_forget() {
         ["jobs", "", "\n"].map(|name| it.run(name, Op::Forget)),
         [Err(Rejection::Invalid); 3]
     );
+}
+
+#[test]
+fn a_waiting_follower_passes_over_a_floor_only_if_it_has_missed_nothing() {
+    let packed = Batch::of(["x"]).unwrap();
+    let (append, trim) =
+        (Op::Append { if_end: None, packed: packed.packed() }, Op::Trim { before: 4 });
+    for (between_polls, expected) in [
+        (&[Op::Forget][..], Ok(3)),
+        (&[Op::Forget, append], Ok(3)),
+        (&[append, Op::Forget], Ok(0)),
+        (&[Op::Forget, append, trim], Err(Rejection::Trimmed { first: 4 })),
+        (&[Op::Forget, append, DELETE], Err(Rejection::Deleted { end: 4 })),
+        (&[append, DELETE, Op::Forget], Err(Rejection::Deleted { end: 3 })),
+        (&[append, DELETE, Op::Forget, append], Err(Rejection::Trimmed { first: 3 })),
+    ] {
+        for prefix in ["jobs/", "jobs/a-name-that-is-longer-than-its-hash-"] {
+            let (mut it, [old, new]) = (Partition::new(), names(prefix));
+            it.append(&old, 3).and(it.run(&old, DELETE)).unwrap();
+            assert_eq!(it.run(&new, it.next_poll), Ok(0));
+            for &op in between_polls {
+                it.run(if op == Op::Forget { "jobs" } else { &new }, op).unwrap();
+            }
+            assert_eq!(it.run(&new, it.next_poll), expected, "{between_polls:?}");
+        }
+    }
 }

@@ -4,6 +4,7 @@
 use gridlog_protocol::{PartitionId, StateMachine};
 
 use super::Lane;
+use crate::{PARTITION_BYTES, Vacancy};
 
 /// Each partition's results are swept once in this much log time.
 pub(super) const SWEEP_INTERVAL_MS: u64 = 1000;
@@ -65,6 +66,11 @@ impl<S: StateMachine> Lane<S> {
             if begun.is_some() {
                 break;
             }
+            // The partitions that have been freed leave holes too.
+            let mut moved = Box::new(Vacancy::default().to_partition(id));
+            std::mem::swap(&mut *moved, &mut **partition);
+            *partition = moved;
+            budget_bytes = budget_bytes.saturating_sub(PARTITION_BYTES);
             index += 1;
         }
         Some(Compaction { index, begun })

@@ -5,19 +5,20 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
-use gridlog_stream::{Error, Page, Streams};
+use gridlog_stream::{Error, Follower, Page};
 use parking_lot::Mutex;
 
-type NextPage = BoxFuture<'static, Result<Arc<Page>, Error>>;
+/// The records, if there are any, and the position after them.
+type NextPage = BoxFuture<'static, Result<(Option<Arc<Page>>, u64), Error>>;
 
 /// The waits of one name's callers, by stream and position.
 #[derive(Default)]
 pub struct Followers(Mutex<HashMap<(String, u64), WeakShared<NextPage>>>);
 
 impl Followers {
-    /// Waits for the records from `end` on. The caller must have seen the stream end there during its
+    /// Waits for the records from `end` on. `follower` must have seen the stream end there during the
     /// call. The page was then read after that, whoever asked for it, and so is not stale.
-    pub fn next_page(&self, streams: &Streams, stream: &str, end: u64) -> Shared<NextPage> {
+    pub fn next_page(&self, mut follower: Follower, stream: &str, end: u64) -> Shared<NextPage> {
         let (mut waits, key) = (self.0.lock(), (stream.to_owned(), end));
         let joined = waits.get(&key).and_then(WeakShared::upgrade);
         if let Some(wait) = joined.filter(|it| !matches!(it.peek(), Some(Err(_)))) {
@@ -26,8 +27,11 @@ impl Followers {
         if waits.len() == waits.capacity() {
             waits.retain(|_, wait| wait.upgrade().is_some());
         }
-        let mut follower = streams.follow(stream, Some(end));
-        let wait = async move { follower.next().await.map(Arc::new) }.boxed().shared();
+        let wait = async move {
+            let page = follower.wait().await?;
+            Ok((page.map(Arc::new), follower.position().unwrap_or(end)))
+        };
+        let wait = wait.boxed().shared();
         waits.insert(key, wait.downgrade().expect("it has not been polled"));
         wait
     }

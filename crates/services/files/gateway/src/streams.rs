@@ -148,10 +148,12 @@ async fn read_or_wait(
         return Ok((&page).into());
     }
     let end = follower.position().expect("it has had an answer");
-    match timeout_at(until, followers.next_page(streams, stream, end)).await {
-        Ok(Ok(page)) => Ok((&*page).into()),
+    let empty_at = |end| pb::ReadResponse { first: end, records: Vec::new(), end };
+    match timeout_at(until, followers.next_page(follower, stream, end)).await {
+        Ok(Ok((Some(page), _))) => Ok((&*page).into()),
+        Ok(Ok((None, later_end))) => Ok(empty_at(later_end)),
         // If a failure lasts, the caller's next read meets it.
-        Ok(Err(_)) | Err(_) => Ok(pb::ReadResponse { first: end, records: Vec::new(), end }),
+        Ok(Err(_)) | Err(_) => Ok(empty_at(end)),
     }
 }
 

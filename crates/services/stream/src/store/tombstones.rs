@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Store, Stream};
 use crate::api::volume_of;
+use crate::numbering::Numbering;
 use crate::records::{Mark, Records};
 
 /// The names in one partition have similar unseeded hashes.
@@ -39,20 +40,20 @@ impl Store {
     }
 
     /// Moves the tombstone of a stream that has just been deleted to its short key, if it has one.
-    pub(super) fn shorten_tombstone(&mut self, name: &str, end: u64) {
-        if let Some(key) = short_key(name) {
+    pub(super) fn shorten_tombstone(&mut self, name: &str) {
+        if let Some((key, old)) = short_key(name).zip(self.stored(name).cloned()) {
             self.remove(name);
-            self.put_tombstone(&key, end);
+            self.put_tombstone(&key, old.records.end().position, old.numbering);
         }
     }
 
     /// Puts a name's tombstone under the name itself, before a stream is made there.
     pub(super) fn recall(&mut self, name: &str) {
         if !self.streams.contains_key(name)
-            && let Some(end) = self.tombstone_of(name).map(|it| it.info().end)
+            && let Some(old) = self.tombstone_of(name).cloned()
         {
             short_key(name).inspect(|key| self.remove(key));
-            self.put_tombstone(name, end);
+            self.put_tombstone(name, old.records.end().position, old.numbering);
         }
     }
 
@@ -78,17 +79,19 @@ impl Store {
         let tombstones = self.tombstones_in(volume);
         tombstones.iter().for_each(|(key, _)| self.remove(key));
         if let Some(end) = tombstones.iter().map(|&(_, end)| end).max().filter(|&end| end > 0) {
-            self.put_tombstone(&floor_key(volume), end);
+            self.put_tombstone(&floor_key(volume), end, Numbering::default());
         }
         tombstones.len() as u64
     }
 
     /// It never lowers the end under a key.
-    fn put_tombstone(&mut self, key: &str, end: u64) {
-        let position = self.stored(key).map_or(end, |it| it.info().end.max(end));
+    fn put_tombstone(&mut self, key: &str, index: u64, numbering: Numbering) {
+        if self.stored(key).is_some_and(|it| it.info().end > numbering.position_of(index)) {
+            return;
+        }
         self.change(key, |stream| {
-            stream.records = Records::starting_at(Mark { position, offset: 0 });
-            (stream.numbering, stream.is_deleted) = (Default::default(), true);
+            stream.records = Records::starting_at(Mark { position: index, offset: 0 });
+            (stream.numbering, stream.is_deleted) = (numbering, true);
         });
     }
 }
