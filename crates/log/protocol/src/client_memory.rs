@@ -11,7 +11,7 @@
 
 use crate::Principal;
 use crate::log_format::{MAX_SESSIONS, MIN_SESSIONS, NEWCOMERS_DIVISOR};
-use crate::memory::{grace_bytes, is_nearly_full};
+use crate::memory::{grace_bytes, is_nearly_full, nearly_full_bytes};
 
 /// Stored results and queued commands may take this fraction of a replica's memory limit.
 const RESULTS_POOL_DIVISOR: u64 = 4;
@@ -41,6 +41,8 @@ pub fn add_up(holdings: impl IntoIterator<Item = (Principal, u64)>) -> Holdings 
 pub struct Baseline {
     holdings: Holdings,
     sessions: u32,
+    /// A ceiling on the session table, so that a restart does not raise it.
+    most_sessions: u32,
 }
 
 /// One measurement of a replica, with the limit that its shard goes by.
@@ -54,8 +56,28 @@ pub struct Held<'a> {
 }
 
 impl Baseline {
-    pub fn of(held: Held<'_>) -> Baseline {
-        Baseline { holdings: held.holdings.to_vec(), sessions: held.sessions }
+    fn of(held: Held<'_>) -> Baseline {
+        Baseline {
+            holdings: held.holdings.to_vec(),
+            sessions: held.sessions,
+            most_sessions: MAX_SESSIONS,
+        }
+    }
+
+    /// The baseline of a replica that has just loaded its state, and so did not see the shard fill.
+    ///
+    /// Sessions count as added if they can have taken the shard beyond nearly full, up to as many as the
+    /// grace pays for. So they stop no volume that they did not stop before, and no tenant loses its share.
+    /// `most_sessions` is the capacity that the log records for this replica.
+    pub fn after_load(held: Held<'_>, most_sessions: u32) -> Baseline {
+        let beyond_bytes = held.state_bytes.saturating_sub(nearly_full_bytes(held.limit_bytes));
+        let added_bytes = beyond_bytes.min(grace_bytes(held.limit_bytes) / 2);
+        let added = (added_bytes / BYTES_PER_SESSION / held.lanes as u64) as u32;
+        Baseline {
+            sessions: held.sessions.saturating_sub(added),
+            most_sessions,
+            ..Baseline::of(held)
+        }
     }
 
     /// Follows a measurement. Results that a tenant has freed become free memory, which anybody may take.
@@ -96,7 +118,7 @@ impl Baseline {
         let (twice, parts) = (2 * u64::from(self.sessions), u64::from(NEWCOMERS_DIVISOR));
         let sessions =
             twice * parts / (parts - 1) + pool_bytes / BYTES_PER_SESSION / held.lanes as u64;
-        sessions.clamp(MIN_SESSIONS.into(), MAX_SESSIONS.into()) as u32
+        sessions.max(MIN_SESSIONS.into()).min(self.most_sessions.into()) as u32
     }
 
     /// How much of the added sessions is charged to the grace, and so leaves the free memory to the volumes.
@@ -188,9 +210,14 @@ mod tests {
             let added_bytes = results + u64::from(sessions) * BYTES_PER_SESSION + limit / 64;
             let accounts = vec![(PartitionId(1), full), (PartitionId(2), small)];
             let usage = Usage { state_bytes: full + small + added_bytes, accounts };
-            let in_grace = baseline.bytes_in_grace(Held { sessions, ..before });
-            let restriction = usage.restriction_beside(in_grace, limit, &Restriction::None);
-            assert!(!restriction.stops(PartitionId(2)), "under {limit}");
+            let now = Held { sessions, ..held(limit, usage.state_bytes) };
+            let loaded = Baseline::after_load(now, baseline.most_sessions(now));
+            assert!(loaded.most_sessions(now) <= baseline.most_sessions(now));
+            for baseline in [baseline, loaded] {
+                let in_grace = baseline.bytes_in_grace(now);
+                let restriction = usage.restriction_beside(in_grace, limit, &Restriction::None);
+                assert!(!restriction.stops(PartitionId(2)), "under {limit}, from {baseline:?}");
+            }
         }
     }
 
@@ -202,9 +229,11 @@ mod tests {
             baseline.update(Held { holdings, sessions, ..held(limit, limit / 2) });
             let full = Held { holdings, sessions, ..held(limit, limit / 100 * 97) };
             baseline.update(full);
-            assert_eq!(baseline.over_budget(full), []);
-            let capacity = baseline.most_sessions(full);
-            assert!((capacity - capacity / NEWCOMERS_DIVISOR) / 2 > sessions + 1000);
+            for baseline in [baseline, Baseline::after_load(full, MAX_SESSIONS)] {
+                assert_eq!(baseline.over_budget(full), []);
+                let capacity = baseline.most_sessions(full);
+                assert!((capacity - capacity / NEWCOMERS_DIVISOR) / 2 > sessions + 1000);
+            }
         }
     }
 

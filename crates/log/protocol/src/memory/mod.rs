@@ -14,7 +14,7 @@ mod reports;
 use serde::{Deserialize, Serialize};
 
 pub use self::budget::Budget;
-pub use self::policy::{Usage, grace_bytes, is_nearly_full};
+pub use self::policy::{Usage, grace_bytes, is_nearly_full, nearly_full_bytes};
 pub use self::reports::{MemoryReport, REPORT_LIFETIME_MS, ShardMemory};
 use crate::{PartitionId, PartitionSet};
 

@@ -29,7 +29,12 @@ pub fn grace_bytes(limit_bytes: u64) -> u64 {
 
 /// Whether the free memory is down to about what a lone account leaves to the others.
 pub fn is_nearly_full(state_bytes: u64, limit_bytes: u64) -> bool {
-    limit_bytes.saturating_sub(state_bytes) < limit_bytes / SIZE_PER_FREE_BYTE
+    state_bytes > nearly_full_bytes(limit_bytes)
+}
+
+/// The size of the state above which a shard [is nearly full](is_nearly_full).
+pub fn nearly_full_bytes(limit_bytes: u64) -> u64 {
+    limit_bytes - limit_bytes / SIZE_PER_FREE_BYTE
 }
 
 /// One replica's measurement of its state.

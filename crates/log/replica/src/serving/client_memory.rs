@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use gridlog_execution::measurement::{ClientMemory, Measurement};
 use gridlog_protocol::client_memory::{Baseline, Held};
+use gridlog_protocol::log_format::MAX_SESSIONS;
 use gridlog_protocol::wire::status::TenantUsage;
 use gridlog_protocol::wire::value::{Batch, Broadcast};
 use gridlog_protocol::{Context, Note, Time, client_memory, codec};
@@ -34,7 +35,8 @@ impl TenantMemory {
         let result_bytes = holdings.iter().map(|&(_, bytes)| bytes).sum();
         let state_bytes = measurement.usage.state_bytes;
         let held = Held { limit_bytes, state_bytes, holdings, sessions: table.open, lanes: *lanes };
-        let baseline = self.baseline.get_or_insert_with(|| Baseline::of(held));
+        let logged = table.own_capacity.unwrap_or(MAX_SESSIONS);
+        let baseline = self.baseline.get_or_insert_with(|| Baseline::after_load(held, logged));
         baseline.update(held);
         self.in_grace_bytes = baseline.bytes_in_grace(held);
         self.most_sessions = baseline.most_sessions(held);
