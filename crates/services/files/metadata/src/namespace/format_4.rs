@@ -5,6 +5,7 @@
 //! - A recursive delete ignored the leases below it, and collection could stop while files were owed.
 //! - A subtree that was being freed stayed tied to the name of a queue that had been closed.
 //! - An exchange needed the space of two renames to free names, of which one had a single byte.
+//! - A compound write was refused for want of memory before its quotas were judged.
 //! - A file that was replaced made room for the new one, even if it stayed as a dead file.
 //! - A disputed volume could not be deleted, and a trash kept only the later of two files with one ID.
 //! - A transaction without a lock could clear a holder's flag for a trash.

@@ -1,7 +1,7 @@
 //! A partition that has been stopped for memory does not grow, and can still be emptied.
 
 use gridlog_machine::parts::{Costs, Reclaiming};
-use gridlog_machine::{Growth, StateMachine, codec};
+use gridlog_machine::{Growth, LogFormat, PartitionId, StateMachine, codec};
 use gridlog_metadata::api::*;
 use gridlog_metadata::{ImportBatch, NewEntry};
 use rand::prelude::*;
@@ -224,4 +224,46 @@ fn the_departure_of_a_lease_is_counted_and_leaves_its_partition_dormant() {
 #[should_panic(expected = "deleted-volumes-keep-their-memory")]
 fn a_deleted_volume_keeps_nothing_once_its_leases_have_ended() {
     assert_eq!(home_of_deleted_volume().size_bytes(), 0, "deleted-volumes-keep-their-memory");
+}
+
+#[test]
+fn from_format_5_a_compound_write_that_lacks_both_gives_the_quotas_error() {
+    for (format, is_split) in
+        [(LogFormat::V4, false), (LogFormat::V5, false), (LogFormat::V5, true)]
+    {
+        let mut service = Service::with(&["/v/", "/v/q/", "/v/q/small", "/w/"]);
+        (service.at.format, service.log.is_checked) = (format, true);
+        service.run(Op::TrashSet { path: "/v", keep_s: 3600 }).unwrap();
+        service.run(create("/v/gone", 100)).and(service.run(create("/w/large", 1 << 40))).unwrap();
+        service
+            .run(Op::SetAttr {
+                path: "/w/large",
+                size: None,
+                mode: None,
+                owner: Some(u32::MAX),
+                if_version: None,
+                token: None,
+            })
+            .unwrap();
+        let id = service.stat("/v/gone").unwrap().id;
+        service.run(delete("/v/gone")).unwrap();
+        if is_split {
+            service.split("/v");
+            service.transfer("/v", "m", None, PartitionId(1));
+        }
+        let to = &format!("/v/q/{}", "n".repeat(200));
+        let ops = [
+            rename("/w/large", "/v/q/small"),
+            exchange("/w/large", "/v/q/small"),
+            Op::Undelete { id, to },
+        ];
+        let first = if format == LogFormat::V5 { Error::QuotaExceeded } else { Error::NoSpace };
+        for (bytes, error) in [(10, first), (1 << 50, Error::NoSpace)] {
+            service.at.growth = Growth::Allowed;
+            service.limit("/v/q", None, Some(bytes));
+            service.at.growth = Growth::Stopped;
+            assert_eq!(ops.map(|op| service.run(op).err()), [Some(error); 3], "{format:?}");
+        }
+        assert_eq!(service.used("/v/q"), (1, 0));
+    }
 }

@@ -486,6 +486,11 @@ impl<'a> Evidence<'a> {
         }
     }
 
+    /// Lets a leg pass the checks of memory.
+    pub fn assume_space(&mut self) {
+        self.out_of_memory.clear();
+    }
+
     pub fn add(&mut self, voter: PartitionId, vote: &'a [u8]) {
         if let Some(short) = ShortVote::parse(vote) {
             return self.add_short(voter, short);

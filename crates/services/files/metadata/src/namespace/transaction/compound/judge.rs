@@ -29,6 +29,8 @@ pub struct Plan<'a> {
     pub last_to_grow: usize,
     /// The participant that owns everything, and the escrow that it wishes for.
     pub wishes: Option<(PartitionId, &'a Amounts)>,
+    /// Whether it must be refused for want of memory, if the quotas let it pass.
+    pub lacks_space: bool,
 }
 
 type Leg<'a> = Box<RenameEffect<'a>>;
@@ -122,7 +124,15 @@ impl Compound<'_> {
             leg.assume_room(matches!(self.steps[number / 2].op, Op::Exchange { .. }));
         }
         let moves = Vec::from_iter(self.steps.iter().map(Step::moves));
-        then(self.plan(at, whole, &legs, &moves))
+        let judges_space_last = !self.is_txn && !format_4::governs(at);
+        match self.plan(at, whole, &legs, &moves) {
+            Err(NoPlan::Refused(Reply::Err(Error::NoSpace))) if judges_space_last => {}
+            plan => return then(plan),
+        }
+        // A quota's refusal comes first, and only the whole plan shows whether there is one.
+        legs.iter_mut().for_each(Evidence::assume_space);
+        let plan = self.plan(at, whole, &legs, &moves).map_err(|_| Error::NoSpace.into());
+        then(plan.map(|plan| Plan { lacks_space: true, wishes: None, ..plan }))
     }
 
     fn plan<'a>(
@@ -180,7 +190,7 @@ impl Compound<'_> {
         };
         let mut wishes = whole.reports.iter().map(|(voter, report)| (*voter, &report.above.wishes));
         let wishes = wishes.find(|(_, wishes)| !wishes.is_empty());
-        Ok(Plan { effects, answer, growth, last_to_grow, wishes })
+        Ok(Plan { effects, answer, growth, last_to_grow, wishes, lacks_space: false })
     }
 }
 

@@ -227,6 +227,9 @@ impl Namespace {
             if let Err(refusal) = self.check_own_room(&plan.growth) {
                 return compound.refusal(plan.last_to_grow, refusal);
             }
+            if plan.lacks_space {
+                return Reply::Err(Error::NoSpace);
+            }
             if self.needs_transaction(at, &compound, &plan) {
                 return Reply::Redirect(Redirect::NeedsHome);
             }
@@ -280,6 +283,7 @@ impl Namespace {
                 Err(no_plan) => return no_plan.into(),
             };
             let granted = match plan.check_room(transaction, evidence) {
+                Ok(_) if plan.lacks_space => return Reply::Err(Error::NoSpace),
                 Ok(granted) => granted,
                 Err(Halt::Refused(refusal)) => return compound.refusal(plan.last_to_grow, refusal),
                 Err(Halt::Ask(..)) => return Reply::Redirect(Redirect::Busy),
