@@ -567,7 +567,9 @@ impl<'a> Op<'a> {
             Op::Import { count, .. } => count.max(1),
             Op::Txn { count, .. } => width_of_steps(count.clamp(1, MAX_TXN_STEPS)),
             Op::Exchange { .. } => 3,
-            Op::MakeAll { path, .. } => path.matches('/').count().clamp(1, MAX_PATH_BYTES) as u32,
+            Op::MakeAll { path, .. } => {
+                crate::Path::parse(path).map_or(1, |it| it.depth().max(1) as u32)
+            }
             _ => 1,
         }
     }

@@ -1,0 +1,19 @@
+# client-uses-up-positions
+
+This bug is narrowed, and stays open.
+
+**Found by** an independent test of tenants.
+
+**How it showed.** One client's `mkdir` with `parents`, for a path of 4,090 slashes, took 27 million positions a second. That ends a generation in 120 days.
+
+**Cause.** A command owns its positions before it runs, and `Op::width` counted the slashes of a path that was not even valid.
+
+**Fix, in part.** A malformed path has a width of 1. Its result is `invalid` in every release, since the path is judged before the width.
+
+**What remains.** A valid path of 2,000 names owns 2,000 positions, even if it makes nothing. So does an import that is refused, and a client of the log may claim one position for each byte.
+Only a limit on each tenant's positions a second would close that. A generation lasts ten years at 892,000 a second, which is about the whole cluster's peak of writes and less than one
+import may take, so such a limit would slow honest work. We did not build it.
+
+**Test.** The fault case of this name. With `DEEP=1` it shows what remains.
+
+**Cost.** None.
