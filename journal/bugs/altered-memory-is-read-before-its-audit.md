@@ -10,8 +10,15 @@ This is the remainder of [altered-memory-passes-verify](altered-memory-passes-ve
 - Each entry of the index of leases. Its checksum fits in what was padding, so the state's size is unchanged.
 - The keys of locks. A search of the granted locks checks the two between which it ends, and a search of the waiting ones checks each that it visits.
 - A partition's own number.
+- The keys by which the index of leases finds a chunk. A search checks the two between which it ends.
+- The backlog of a moving partition, which can take hundreds of MiB for minutes. It is summed as it grows, and checked before it runs.
+- The keys of a lane's partitions, live or freed. An altered one made a whole volume look empty, and left it out of the next checkpoint's survey. A miss is now confirmed in a bitmap, and a survey compares all keys with that.
+- Unconfirmed messages and aborts, before they are submitted again.
+- The topics of recorded changes.
 
 **Tests.** `a_search_reports_an_altered_entry_of_the_index`, `a_search_that_an_altered_lock_misleads_reports_it` and `no_answer_relies_on_a_partitions_altered_number`.
-`no_search_relies_on_an_altered_key_of_the_map_of_chunks` shows a part that remains, and is expected to fail.
+The later five have `no_search_relies_on_an_altered_key_of_the_map_of_chunks`, `a_backlog_with_any_altered_bit_is_reported_and_not_run`, `a_partition_whose_key_is_altered_is_not_taken_for_an_unused_one`,
+`an_altered_record_is_not_submitted_again_without_a_report` and `no_watcher_misses_the_changes_under_an_altered_key_without_a_report`.
+`no_lookup_relies_on_a_pointer_that_has_come_to_lead_to_another_sound_chunk` shows a part that remains, and is expected to fail.
 
-**Cost.** Eight bytes for each lock, and a short hash for each lock or lease that a search visits. The time was not measured.
+**Cost.** Eight bytes for each lock, 8 KiB for each lane, a pass over each backlog, and a short hash for each lock or lease that a search visits. The time was not measured.

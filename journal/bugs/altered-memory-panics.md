@@ -10,8 +10,15 @@ This bug is narrowed, and stays open.
 
 **Fix, in part.** Each of those three checks now reports an alteration, so the replica stops answering and loads its own disk.
 
-**What remains.** An altered length or index, such as one inside a page of names, can still fail a bounds check. That has no test.
+Pages of entries hold most of the file service's bytes, and code went on reading one that had failed its check. Now an empty page stands in for it, and a lookup or a prefetch, which reads a page
+before checking it, stays within its bounds. A hint or a parent that leads beyond the table of directories is passed over.
 
-**Test.** `the_review_of_an_altered_session_reports_it_and_does_not_panic`.
+Catching the panic in the lane would cover every structure. But the release program aborts at a panic, and a wrong pointer ends the process without one.
 
-**Cost.** None.
+**What remains.** An altered pointer, length or index elsewhere can still end the process, and so can a transaction that no longer finds an entry on which it has voted.
+`an_altered_length_of_the_table_makes_no_write_panic` shows that, and is expected to fail.
+
+**Test.** `the_review_of_an_altered_session_reports_it_and_does_not_panic`, `no_altered_bit_of_a_page_makes_a_request_an_audit_or_a_checkpoint_panic` and
+`a_hint_that_has_come_to_lead_beyond_the_table_is_passed_over`.
+
+**Cost.** A few more comparisons in a lookup. The time was not measured.

@@ -28,14 +28,14 @@ since a sidecar's key must not be able to keep replicas busy. It also fails whil
 
 ## What remains
 
-`altered-memory-is-read-before-its-audit` is open, and metadata's `no_search_relies_on_an_altered_key_of_the_map_of_chunks` shows it.
+`altered-memory-is-read-before-its-audit` is open, and metadata's `no_lookup_relies_on_a_pointer_that_has_come_to_lead_to_another_sound_chunk` shows it.
 
 **Checked when used,** so that no answer relies on a changed bit: [names and attributes](altered-entry-is-answered.md), [directories, branches and routes](altered-directory-is-answered.md),
-[stored results and recorded changes](altered-result-is-repeated.md), [sessions, quota counts and the shard's partitions](altered-session-is-believed.md), [streams, keys, leases, locks and a partition's number](altered-memory-is-read-before-its-audit.md), and [a transaction's command, logged votes and reserved room](altered-transaction-is-saved.md).
+[stored results and recorded changes](altered-result-is-repeated.md), [sessions, quota counts and the shard's partitions](altered-session-is-believed.md), [streams, keys, leases, locks, backlogs, unconfirmed records, topics and the numbers of partitions](altered-memory-is-read-before-its-audit.md), and [a transaction's command, logged votes and reserved room](altered-transaction-is-saved.md).
 
 **Checked only by an audit.** A replica can give wrong answers between the change and the audit. If one of them is a vote or a message, it is logged, and takes effect on every replica. No checkpoint keeps the bit itself.
 
-- Audited with the partition: unconfirmed messages and aborts, each transaction's reservations, and the partition's counters and history of spread volumes.
+- Audited with the partition: each transaction's reservations, and the partition's counters and history of spread volumes.
   An idle replica begins such an audit every 10 s, and takes about a minute for each GiB.
 - Checked with each state hash, at least twice a second: the rest of the placement, watches, memory reports and limiters.
 - Audited only [by checkpoints and `gridlog verify`](altered-snapshot-replaces-the-good-file.md): the queue of sessions' expiries, and each tenant's count of sessions.
@@ -43,10 +43,9 @@ since a sidecar's key must not be able to keep replicas busy. It also fails whil
 **Not checked.** The state hashes find a change here once it alters the state, if the shard has a second replica. A checkpoint can keep its effect.
 
 - Pointers and lengths inside vectors, maps and the table of directories. A change to one usually ends the process.
-- Indexes: a lock queue's owners, waiters, numbers and shares, the keys of reserved totals, the keys of a directory's split children when all are walked, and the map from topics to their changes.
-- The keys by which the index of leases finds a chunk.
+- Indexes: a lock queue's owners, waiters, numbers and shares, the keys of reserved totals, and the keys of a directory's split children when all are walked.
 - A partition's slots, its counts of bytes and its free list, and the list of a replica's files.
-- Records that wait for a moving partition, buffers, and messages on their way.
+- Buffers, and messages on their way.
 - A global counter that changes in the middle of a run of slots, and two changes that cancel in a sum.
 - The contents of a state machine that does not implement `audit`.
 

@@ -49,3 +49,8 @@ impl<W: Write> Write for Summing<W> {
         self.to.flush()
     }
 }
+
+/// A checksum that shows any change within one byte. It costs far less than decoding the bytes.
+pub(crate) fn byte_sum(bytes: &[u8]) -> u32 {
+    bytes.iter().map(|&byte| u32::from(byte)).fold(0, u32::wrapping_add)
+}

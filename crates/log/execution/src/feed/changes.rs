@@ -1,23 +1,21 @@
-//! One partition's recent changes, by topic.
+//! A list of recent changes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 
 use bytes::Bytes;
 use gridlog_protocol::wire::feed::Entry;
-use gridlog_protocol::{PartitionId, Position, alteration, codec};
+use gridlog_protocol::{Position, alteration, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::partition::pieces::Pieces;
+use crate::summing::byte_sum;
 
 /// Changes are searched, shared with snapshots and dropped in blocks of about this size.
 const BLOCK_BYTES: usize = 4 << 10;
 
-/// Each topic is kept apart, so that a watcher never searches the changes of another.
-pub(crate) type ChangesByTopic = BTreeMap<PartitionId, Changes>;
-
-/// The changes of one topic in one partition: a queue of immutable blocks, and one open block for new entries.
+/// The changes of one subtopic in one partition: a queue of immutable blocks, and one open block for new entries.
 ///
 /// Invariant: entries are in rising order of position, all above `dropped` and none above `last`.
 /// `sealed_bytes` is the total size of `sealed`.
@@ -61,11 +59,6 @@ impl Block {
         report_unless(self.last == self.copy_of_last);
         self.last
     }
-}
-
-/// A checksum that shows any change within one byte. It costs far less than decoding the block.
-fn byte_sum(bytes: &[u8]) -> u32 {
-    bytes.iter().map(|&byte| u32::from(byte)).fold(0, u32::wrapping_add)
 }
 
 fn report_unless(is_intact: bool) {

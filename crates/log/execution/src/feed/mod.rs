@@ -1,7 +1,7 @@
 //! The replica's side of the change feed, from which clients read recent changes in log order.
 //!
 //! [`watches`] says which [topics](gridlog_machine::feed) are watched. It is driven by the log, so all
-//! replicas [`record`] the same changes. Each partition keeps its own [`changes`], which therefore
+//! replicas [`record`] the same changes. Each partition keeps its own [`changes`] by [`topics`], so they
 //! travel with its [`Snapshot`](crate::Snapshot). [`serve`] merges them into pages for watchers, and
 //! [`trim`] drops the oldest when memory is short, as [`loading`] does while a replica starts.
 //!
@@ -11,12 +11,14 @@ mod changes;
 mod loading;
 mod record;
 mod serve;
+mod topics;
 mod trim;
 mod watches;
 
 use crate::budget::Cost;
-pub(crate) use changes::{Changes, ChangesByTopic};
+pub(crate) use changes::Changes;
 pub use loading::LoadingFeed;
+pub(crate) use topics::{ChangesByTopic, Key};
 pub(crate) use trim::FeedLimit;
 pub(crate) use watches::Watches;
 

@@ -1,8 +1,9 @@
 //! Records a change under those of its topics that somebody watches.
 
 use gridlog_protocol::wire::feed::Entry;
-use gridlog_protocol::{PartitionId, StateMachine};
+use gridlog_protocol::{LogFormat, PartitionId, StateMachine};
 
+use super::Key;
 use crate::output::Sink;
 use crate::partition::{Arrival, Partition};
 
@@ -30,7 +31,11 @@ impl<S: StateMachine> Partition<S> {
                 change.get_or_insert_with(|| describe(&self.machine, command, sink.scratch));
             if !change.is_empty() {
                 let entry = Entry { position: arrival.at.commit, change };
-                self.ledger.changes.entry(topic).or_default().push(entry);
+                let subtopic = match arrival.at.format >= LogFormat::V5 {
+                    true => (S::PARTS.feed.subtopic_of_command)(command, topic).into(),
+                    false => 0,
+                };
+                self.ledger.changes.list_mut(Key { topic, subtopic }).push(entry);
                 sink.out.recorded_bytes += change.len() as u64;
             }
         }

@@ -42,18 +42,19 @@ impl<S: StateMachine> Lane<S> {
         let partitions = if scope.spans_lanes() { &self.partition_map.1[..] } else { &[] };
         let spread_until = self.spread_until(scope, filter);
         let mut entries = Vec::new();
-        let page = self.sources(scope, after, spread_until).map(|(sources, ready)| match after {
-            None => (self.global.last_position(), false),
-            Some(after) => {
-                let (through, most) = (ready.min(until), self.feed_page_cost);
-                let scan = merge::<S>(&sources, after, through, filter, most, &mut entries);
-                cost += SOURCE_COST * sources.len() as Cost + scan.cost;
-                match scan.cut_after {
-                    Some(cut) => (cut, true),
-                    None => (through.max(after), until < ready),
+        let page =
+            self.sources(scope, filter, after, spread_until).map(|(sources, ready)| match after {
+                None => (self.global.last_position(), false),
+                Some(after) => {
+                    let (through, most) = (ready.min(until), self.feed_page_cost);
+                    let scan = merge::<S>(&sources, after, through, filter, most, &mut entries);
+                    cost += SOURCE_COST * sources.len() as Cost + scan.cost;
+                    match scan.cut_after {
+                        Some(cut) => (cut, true),
+                        None => (through.max(after), until < ready),
+                    }
                 }
-            }
-        });
+            });
         let page = page.map(|(through, more)| Page {
             through,
             more,
@@ -79,6 +80,7 @@ impl<S: StateMachine> Lane<S> {
     fn sources(
         &self,
         scope: Scope,
+        filter: &[u8],
         after: Option<Position>,
         spread_until: Position,
     ) -> Result<(Vec<&Changes>, Position), Miss> {
@@ -92,15 +94,15 @@ impl<S: StateMachine> Lane<S> {
             return Err(Miss::Spread);
         }
         let owned = self.partitions.iter().filter(|(id, _)| self.owns(**id)).map(|(_, it)| it);
+        let (topic, subtopic) = (scope.topic(), (S::PARTS.feed.subtopic_of_filter)(filter));
         let lists: Vec<_> = match scope {
-            Scope::One(home) => self
-                .partitions
-                .get(&home)
-                .and_then(|it| it.ledger.changes.get(&home))
-                .into_iter()
-                .collect(),
-            Scope::Spread(topic) => owned.filter_map(|it| it.ledger.changes.get(&topic)).collect(),
-            Scope::All => owned.flat_map(|it| it.ledger.changes.values()).collect(),
+            Scope::One(home) => {
+                let home = self.partitions.get(&home).into_iter();
+                home.flat_map(|it| it.ledger.changes.seen_by(topic, subtopic)).collect()
+            }
+            Scope::Spread(_) | Scope::All => {
+                owned.flat_map(|it| it.ledger.changes.seen_by(topic, subtopic)).collect()
+            }
         };
         let sources: Vec<_> = lists.into_iter().filter(|changes| changes.last() > after).collect();
         let kept_after = sources.iter().map(|it| it.dropped()).fold(recorded_after, Position::max);

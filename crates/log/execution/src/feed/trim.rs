@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
+use gridlog_protocol::StateMachine;
 use gridlog_protocol::memory::{Restriction, ShardMemory, grace_bytes};
-use gridlog_protocol::{PartitionId, StateMachine};
 
+use super::Key;
 use crate::lane::Lane;
 use crate::partition::Partition;
 
@@ -63,7 +64,7 @@ impl FeedLimit {
 
     /// Drops the oldest changes of these partitions until the rest fit.
     ///
-    /// Half of the limit is reserved, in equal parts, for the topics that have changes. One that is
+    /// Half of the limit is reserved, in equal parts, for the subtopics that have changes. One that is
     /// within its part loses nothing, so a busy volume cannot evict a quiet one's changes, however
     /// many partitions it is spread over.
     pub fn trim<'a, S: 'a>(
@@ -72,9 +73,9 @@ impl FeedLimit {
         memory: Option<&ShardMemory>,
     ) {
         let mut partitions = Vec::from_iter(partitions.filter(|it| !it.ledger.changes.is_empty()));
-        let (mut oldest, mut by_topic) = (BinaryHeap::new(), BTreeMap::<PartitionId, u64>::new());
+        let (mut oldest, mut by_topic) = (BinaryHeap::new(), BTreeMap::<Key, u64>::new());
         for (index, partition) in partitions.iter().enumerate() {
-            for (&topic, changes) in &partition.ledger.changes {
+            for (&topic, changes) in partition.ledger.changes.iter() {
                 let Some(position) = changes.oldest() else { continue };
                 *by_topic.entry(topic).or_default() += changes.size_bytes();
                 oldest.push(Reverse((position, index, topic)));
@@ -87,12 +88,12 @@ impl FeedLimit {
         while bytes > limit
             && let Some(Reverse((_, index, topic))) = oldest.pop()
             && let Some(topic_bytes) = by_topic.get_mut(&topic)
-            && let Partition { ledger, dropped_bytes, .. } = &mut *partitions[index]
-            && let Some(changes) = ledger.changes.get_mut(&topic)
         {
             if *topic_bytes <= reserved {
                 continue;
             }
+            let Partition { ledger, dropped_bytes, .. } = &mut *partitions[index];
+            let changes = ledger.changes.list_mut(topic);
             let before = changes.size_bytes();
             changes.drop_oldest();
             let freed = before - changes.size_bytes();
@@ -139,7 +140,7 @@ impl<S: StateMachine> Lane<S> {
             self.partitions.values_mut().filter(|it| it.restored.slot <= self.global.slot());
         for partition in current {
             let before = partition.feed_bytes();
-            partition.ledger.changes.retain(|&topic, _| self.global.watches.covers(topic));
+            partition.ledger.changes.prune(|topic| self.global.watches.covers(topic));
             partition.dropped_bytes += before - partition.feed_bytes();
         }
         let partitions = self.partitions.values_mut().map(|it| &mut **it);

@@ -14,6 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Lane;
 use crate::GlobalState;
 
+const KEYS_FAULT: &str = "a lane's partitions do not match its list of them";
+
 pub(crate) struct Checksums {
     counters: u64,
     placement: u64,
@@ -53,6 +55,13 @@ impl ShardPartitions {
             alteration::report("the lists of the shard's partitions disagree");
         }
         is_seen
+    }
+}
+
+/// Confirms that a partition which the lane could not find has never been used.
+pub(super) fn check_is_unused(used: &PartitionSet, partition: PartitionId) {
+    if used.contains(partition) {
+        alteration::report(KEYS_FAULT);
     }
 }
 
@@ -96,6 +105,15 @@ impl<S: StateMachine> Lane<S> {
             alteration::report("the placement does not match its checksum");
         }
         self.global.audit_watches_and_limiters().unwrap_or_else(alteration::report);
+    }
+
+    /// A checkpoint or a move would leave out a partition whose key had been altered.
+    pub(super) fn check_keys(&self) {
+        let mut keys = PartitionSet::default();
+        self.partitions.keys().chain(self.vacancies.keys()).for_each(|&id| keys.set(id, true));
+        if keys != self.used {
+            alteration::report(KEYS_FAULT);
+        }
     }
 
     pub(super) fn check_counters(&mut self) {
@@ -230,6 +248,27 @@ mod tests {
             alter(&mut lane.global);
             apply(&mut lane, 1);
             assert_eq!(findings(&lane), [true; 2], "alteration {index}");
+        }
+    }
+
+    #[test]
+    fn a_partition_whose_key_is_altered_is_not_taken_for_an_unused_one() {
+        const ID: PartitionId = PartitionId(4);
+        let uses: [fn(&mut Lane<Store>); 4] = [
+            |it| _ = it.absent_machine(ID),
+            |it| _ = it.occupy(ID),
+            |it| _ = it.snapshot(ID),
+            |it| _ = it.changed_since(Slot(0)),
+        ];
+        for (index, use_it) in uses.into_iter().enumerate() {
+            let mut lane = lane();
+            use_it(&mut lane);
+            lane.occupy(ID);
+            assert_eq!(alteration::take(), None);
+            let partition = lane.partitions.swap_remove(&ID).unwrap();
+            lane.partitions.insert(PartitionId(5), partition);
+            use_it(&mut lane);
+            assert!(alteration::take().is_some(), "use {index}");
         }
     }
 }

@@ -36,7 +36,7 @@ use gridlog_protocol::{
 };
 use indexmap::IndexMap;
 
-use self::audit::{Checksums, ShardPartitions};
+use self::audit::{Checksums, ShardPartitions, check_is_unused};
 pub use self::defer::ReadLimits;
 pub use self::read::Leftovers;
 pub use self::reclaim::Compaction;
@@ -83,6 +83,9 @@ pub struct Lane<S> {
     pub(crate) shard_partitions: ShardPartitions,
     /// The partitions that have been used, and then freed. None of them is in `partitions`.
     pub(crate) vacancies: BTreeMap<PartitionId, Vacancy>,
+    /// The keys of `partitions` and of `vacancies`. It is redundant, so that an altered key cannot make
+    /// a partition look unused.
+    pub(crate) used: PartitionSet,
     /// The partitions that have been handed to or from this lane, so that [`lane_of`] is wrong
     /// about whether it runs them.
     pub(crate) exceptions: PartitionSet,
@@ -126,6 +129,7 @@ impl<S: StateMachine> Lane<S> {
             global,
             partitions: IndexMap::default(),
             vacancies: BTreeMap::new(),
+            used: PartitionSet::default(),
             exceptions: PartitionSet::default(),
             read_limits,
             deferred: DeferredReads::new(queue_bytes),
@@ -189,6 +193,7 @@ impl<S: StateMachine> Lane<S> {
     /// Each partition that has been used, with a slot after which it has not changed. That slot
     /// may differ between replicas, since a load or an import raises it.
     pub fn last_changes(&self) -> impl Iterator<Item = (PartitionId, Slot)> + '_ {
+        self.check_keys();
         let present = self.partitions.iter().map(|(&id, partition)| (id, partition.changed));
         let all = present.chain(self.vacancies.iter().map(|(&id, vacancy)| (id, vacancy.changed)));
         all.filter(|&(_, changed)| changed > Slot::default())
@@ -199,7 +204,10 @@ impl<S: StateMachine> Lane<S> {
     pub fn snapshot(&self, partition: PartitionId) -> Option<Snapshot<S>> {
         let now = if self.is_live(partition) { self.now() } else { Point::default() };
         let freed = self.vacancies.get(&partition).map(|it| it.to_partition(partition).into());
-        let state = self.partitions.get(&partition).or(freed.as_ref())?;
+        let Some(state) = self.partitions.get(&partition).or(freed.as_ref()) else {
+            check_is_unused(&self.used, partition);
+            return None;
+        };
         if state.id != partition {
             alteration::report("a partition is not under its own ID");
         }
@@ -221,6 +229,7 @@ impl<S: StateMachine> Lane<S> {
 
     /// Puts a partition in the lane, and returns the one that it replaces.
     pub(crate) fn replace(&mut self, partition: Partition<S>) -> Option<Box<Partition<S>>> {
+        self.used.set(partition.id, true);
         if let Some(vacancy) = partition.as_vacancy() {
             self.vacancies.insert(partition.id, vacancy);
             return self.partitions.swap_remove(&partition.id);
@@ -232,13 +241,22 @@ impl<S: StateMachine> Lane<S> {
     /// The partition, which is created if it is not in memory.
     #[inline]
     pub(crate) fn occupy(&mut self, id: PartitionId) -> &mut Partition<S> {
-        let create = || self.vacancies.remove(&id).unwrap_or_default().to_partition(id).into();
-        self.partitions.entry(id).or_insert_with(create)
+        self.partitions.entry(id).or_insert_with(|| {
+            let vacancy = self.vacancies.remove(&id).unwrap_or_else(|| {
+                check_is_unused(&self.used, id);
+                self.used.set(id, true);
+                Vacancy::default()
+            });
+            vacancy.to_partition(id).into()
+        })
     }
 
     /// The state machine of a partition that is not in `partitions`, to answer a query. The query pays for it.
     pub(crate) fn absent_machine(&self, id: PartitionId) -> S {
-        let Some(vacancy) = self.vacancies.get(&id) else { return S::new(id) };
+        let Some(vacancy) = self.vacancies.get(&id) else {
+            check_is_unused(&self.used, id);
+            return S::new(id);
+        };
         vacancy.dormant.iter().for_each(|it| gridlog_machine::work::report(it.restore_cost()));
         vacancy.machine(id)
     }

@@ -54,6 +54,11 @@ impl<S: StateMachine> Lane<S> {
         self.whole_from = self.whole_from.max(from.whole_from);
         self.partitions.extend(from.partitions.extract_if(.., |&id, _| is_ours(id)));
         self.vacancies.extend(from.vacancies.extract_if(.., |&id, _| is_ours(id)));
+        for id in
+            (0..=u16::MAX).map(PartitionId).filter(|&id| from.used.contains(id) && is_ours(id))
+        {
+            self.used.set(id, true);
+        }
         self.shrunk_in_load.extend(from.shrunk_in_load.extract_if(.., |id| is_ours(*id)));
         if let Some(theirs) = &mut from.pending {
             self.pending.get_or_insert_with(|| theirs.without_backlogs()).inherit(theirs, is_ours);
@@ -72,6 +77,8 @@ impl<S: StateMachine> Lane<S> {
         if is_free {
             to.whole_from = to.whole_from.max(self.whole_from);
             to.partitions.extend(self.partitions.swap_remove_entry(&id));
+            self.used.set(id, false);
+            to.used.set(id, true);
             (self.partition_map, to.partition_map) = Default::default();
             for exceptions in [&mut self.exceptions, &mut to.exceptions] {
                 exceptions.set(id, !exceptions.contains(id));

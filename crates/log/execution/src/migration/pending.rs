@@ -6,11 +6,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_machine::Participants;
-use gridlog_protocol::{PartitionId, PartitionSet, Position, Slot, StateMachine, codec};
+use gridlog_protocol::{
+    PartitionId, PartitionSet, Position, Slot, StateMachine, alteration, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::output::{Output, Sink};
 use crate::partition::{Arrival, Partition, RecordContext};
+use crate::summing::byte_sum;
 use crate::transaction::queued::{Kind, Queued};
 use crate::transaction::votes::LoggedVotes;
 
@@ -60,7 +63,11 @@ pub(crate) struct PendingPartitions {
 
 /// The records that a partition has missed, encoded.
 #[derive(Default)]
-pub struct Backlog(Vec<u8>);
+pub struct Backlog {
+    records: Vec<u8>,
+    /// The [`byte_sum`] of `records`, which may be large and may wait for minutes.
+    sum: u32,
+}
 
 impl Record<'_> {
     fn context(&self) -> RecordContext {
@@ -114,9 +121,10 @@ impl PendingPartitions {
     }
 
     pub fn defer(&mut self, partition: PartitionId, record: &Record<'_>) {
-        let Backlog(records) = self.backlogs.entry(partition).or_default();
+        let Backlog { records, sum } = self.backlogs.entry(partition).or_default();
         let before = records.len();
         codec::append(record, records);
+        *sum = sum.wrapping_add(byte_sum(&records[before..]));
         self.bytes += records.len() - before;
     }
 
@@ -166,15 +174,48 @@ impl PendingPartitions {
 
 impl Backlog {
     pub fn size_bytes(&self) -> usize {
-        self.0.len()
+        self.records.len()
     }
 
     /// Runs the records and discards their output. Replies are not this replica's to send, and
     /// the partition remembers its votes and messages, which are submitted when they are late.
     pub(crate) fn run<S: StateMachine>(self, partition: &mut Partition<S>) {
+        if byte_sum(&self.records) != self.sum {
+            return alteration::report("a moving partition's backlog does not match its checksum");
+        }
         let sink = &mut Sink { me: None, out: &mut Output::default(), scratch: &mut Vec::new() };
-        for record in codec::decode_each::<Record>(&self.0) {
+        for record in codec::decode_each::<Record>(&self.records) {
             record.expect("it was encoded by this process").run(partition, sink);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_protocol::Moment;
+
+    use super::*;
+    use crate::Vacancy;
+
+    #[test]
+    fn a_backlog_with_any_altered_bit_is_reported_and_not_run() {
+        let (id, at) = (PartitionId(1), Moment::new(Position(9), 1, 0, 0));
+        let now = RecordContext { slot: Slot(1), at, watched: false };
+        let backlog = || {
+            let mut pending = PendingPartitions::new(PartitionSet::default(), Slot(0));
+            pending.defer(id, &Record::Abort { now, transaction: Position(3) });
+            pending.take_backlog(id)
+        };
+        let run = |backlog: Backlog| {
+            let mut partition = Vacancy::default().to_partition::<gridlog_kv::Store>(id);
+            backlog.run(&mut partition);
+            (partition.ops, alteration::take().is_some())
+        };
+        assert_eq!(run(backlog()), (1, false));
+        for bit in 0..8 * backlog().size_bytes() {
+            let mut altered = backlog();
+            altered.records[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(run(altered), (0, true), "bit {bit}");
         }
     }
 }

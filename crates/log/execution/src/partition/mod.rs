@@ -20,7 +20,7 @@ use gridlog_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::feed::{Changes, ChangesByTopic};
+use crate::feed::ChangesByTopic;
 use crate::output::Sink;
 use crate::session::results::Results;
 use crate::session::window::{ResultLimit, Verdict, Window};
@@ -286,7 +286,7 @@ impl<S: StateMachine> Partition<S> {
     }
 
     pub fn feed_bytes(&self) -> u64 {
-        self.ledger.changes.values().map(Changes::size_bytes).sum()
+        self.ledger.changes.size_bytes()
     }
 
     /// Executes a command and stores its result, or answers a retry from the stored result.

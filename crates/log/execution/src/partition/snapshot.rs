@@ -128,7 +128,7 @@ impl<S: StateMachine> Snapshot<S> {
         if !ledger.results.are_intact() {
             return Err("its stored results do not match their digest".into());
         }
-        if !ledger.changes.values().all(Changes::is_intact) {
+        if !ledger.changes.is_intact() {
             return Err("its recorded changes do not match their checksum".into());
         }
         if !ledger.queue.as_deref().is_none_or(LockQueue::is_intact) {
@@ -233,11 +233,8 @@ impl SnapshotHeader {
             version @ (HEADER_VERSION | VERSION_WITHOUT_LOG) => {
                 let log = if version == HEADER_VERSION { header.take()? } else { None };
                 let (id, restored, results) = header.take()?;
-                let (queued, outbox, trip_ms, topics): (_, _, _, usize) = header.take()?;
-                let mut changes = ChangesByTopic::new();
-                for _ in 0..topics {
-                    changes.insert(header.take()?, Changes::read_from(&mut header)?);
-                }
+                let (queued, outbox, trip_ms) = header.take()?;
+                let changes = ChangesByTopic::read_from(&mut header)?;
                 if !header.into_rest()?.is_empty() {
                     return Err(invalid("a snapshot's header is too long"));
                 }
@@ -304,7 +301,7 @@ mod tests {
         let (mut ledger, now) = (Ledger::default(), Point::default());
         ledger.results.window(ClientId(1), Principal(0)).keep(Seq(1), NO_FLOOR, b"done");
         let entry = Entry { position: Position(1), change: &[7; 100] };
-        ledger.changes.entry(ID).or_default().push(entry);
+        ledger.changes.list_mut(crate::feed::Key { topic: ID, subtopic: 0 }).push(entry);
         Snapshot::of(&Partition::restored(ID, Store::new(ID), ledger, now), now, None)
     }
 

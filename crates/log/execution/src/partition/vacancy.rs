@@ -62,7 +62,7 @@ impl Vacancy {
     /// It [reports](alteration) if a dormant machine's checkpoint has been altered.
     pub(crate) fn machine<S: StateMachine>(&self, id: PartitionId) -> S {
         let Some(dormant) = &self.dormant else { return S::new(id) };
-        let is_intact = checksum(&dormant.checkpoint) == dormant.checksum;
+        let is_intact = checksum(&(id, &dormant.checkpoint)) == dormant.checksum;
         let machine = is_intact.then(|| S::restore(id, &mut &dormant.checkpoint[..]).ok());
         machine.flatten().unwrap_or_else(|| {
             alteration::report("a dormant partition does not match its checksum");
@@ -113,7 +113,7 @@ impl<S: StateMachine> Partition<S> {
     /// The bytes are summed before the audit, as all that leave a state machine are. One that fails stays
     /// in memory, where the auditor finds it.
     fn as_dormant(&self, checkpoint: Box<[u8]>) -> Option<Dormant> {
-        let (checksum, digest) = (checksum(&checkpoint), self.digest(self.id));
+        let (checksum, digest) = (checksum(&(self.id, &checkpoint)), self.digest(self.id));
         self.machine.audit().ok()?;
         let others = (S::PARTS.costs.bytes_of_other_accounts)(&self.machine);
         let account = others.into_iter().max_by_key(|it| it.1).map_or(self.id, |it| it.0);

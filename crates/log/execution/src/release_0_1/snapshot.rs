@@ -13,7 +13,7 @@ use gridlog_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::transactions::{Participation, Queue};
-use crate::feed::Changes;
+use crate::feed::{Changes, ChangesByTopic};
 use crate::partition::{self, Point};
 use crate::session::window::ResultLimit;
 
@@ -25,7 +25,7 @@ pub(crate) fn upgrade_header(
     let commands = old.queue.into_iter().map(|(arrival, bytes, it)| (arrival.upgrade(), bytes, it));
     let ledger = partition::Ledger {
         results: codec::decode(&codec::encode(&old.results))?,
-        changes: old.changes.map(|changes| (id, changes)).into_iter().collect(),
+        changes: old.changes.map(|it| ChangesByTopic::of_one(id, it)).unwrap_or_default(),
         release_0_1: has_queue.then(|| Box::new(Queue::new(commands.collect(), old.outbox))),
         ..partition::Ledger::default()
     };

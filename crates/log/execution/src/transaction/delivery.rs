@@ -176,7 +176,7 @@ impl<S: StateMachine> Partition<S> {
         through: Slot,
         timeout: Timeout,
     ) -> impl Iterator<Item = Submission> {
-        let late = self.ledger.outbox.iter().filter(move |(slot, _)| *slot <= through);
+        let late = self.ledger.outbox.checked().filter(move |(slot, _)| *slot <= through);
         let votes =
             self.queued().filter_map(move |queued| queued.late_record::<S>(through, timeout));
         votes.chain(late.map(|(_, submission)| submission.clone()))

@@ -13,7 +13,7 @@ use gridlog_protocol::wire::builder::{BatchBuilder, MAX_COPIES_BYTES};
 use gridlog_protocol::wire::value::{Batch, Broadcast, VoteGrowth};
 use gridlog_protocol::{
     ClientId, Epoch, LogFormat, Membership, NodeId, PartitionId, Placement, Position, Principal,
-    Slot, codec,
+    Slot, alteration, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -339,7 +339,16 @@ impl Outbox {
         self.messages.is_empty() && self.aborts.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &(Slot, Submission)> {
+    /// The records to submit again. It [reports](alteration) if one has been altered, since every replica
+    /// would run that.
+    pub fn checked(&self) -> impl Iterator<Item = &(Slot, Submission)> {
+        if !(self.messages.is_intact() && self.aborts.is_intact()) {
+            alteration::report("an unconfirmed record does not match its checksum");
+        }
+        self.iter()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &(Slot, Submission)> {
         self.aborts.values().chain(self.messages.values())
     }
 
@@ -358,5 +367,19 @@ impl Outbox {
     #[cfg(test)]
     pub fn spoil(&mut self) {
         *self.next_number.spoil() ^= 4;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_altered_record_is_not_submitted_again_without_a_report() {
+        let (mut outbox, to) = (Outbox::default(), [PartitionId(1)].into());
+        outbox.add_abort(Position(4), &Submission::abort(&to, Position(4)), Slot(1));
+        assert_eq!((outbox.checked().count(), alteration::take()), (1, None));
+        outbox.aborts.spoil().insert(Position(4), (Slot(1), Submission::abort(&to, Position(5))));
+        assert!(outbox.checked().count() == 1 && alteration::take().is_some());
     }
 }

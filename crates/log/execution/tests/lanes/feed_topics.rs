@@ -79,3 +79,17 @@ fn a_topic_that_is_spread_over_many_partitions_gets_no_more_reserved_memory_than
     let busy = ask(&mut cluster, 1, Scope::Spread(PartitionId(5)), 1);
     assert!(matches!(busy, Err(Miss::KeptAfter(..))), "{busy:?}");
 }
+
+#[test]
+fn a_busy_subtopic_evicts_nothing_of_a_quiet_one_in_the_same_topic() {
+    let (mut cluster, client) = watched(1, 1, HOME);
+    cluster.lanes = cluster.lanes.into_iter().map(|lane| lane.with_feed_limit(32 << 10)).collect();
+    let seen = [101, 1].map(|topic| change(&mut cluster, client, one(1), &[topic]));
+    (0..8000).for_each(|_| _ = change(&mut cluster, client, one(1), &[201]));
+    cluster.tick(500);
+    let [all, quiet, busy] = [0u32, 1, 2].map(|subtopic| {
+        ask_with(&codec::encode(&(Position(0), subtopic)), &mut cluster, 1, HOME, 1)
+    });
+    assert_eq!(quiet.unwrap().changes, seen);
+    assert!(matches!([all, busy], [Err(Miss::KeptAfter(..)), Err(Miss::KeptAfter(..))]));
+}

@@ -86,14 +86,24 @@ impl ChangeFeed for Probe {
 
     fn topics(&self, here: PartitionId, command: &[u8]) -> Participants {
         match command.strip_prefix(TOPICS) {
-            Some(topics) => topics.iter().map(|&topic| PartitionId(topic.into())).collect(),
+            Some(topics) => topics.iter().map(|&it| PartitionId((it % 100).into())).collect(),
             None => [here].into(),
         }
     }
 
-    /// Whatever position the filter encodes.
-    fn spread_until(&self, filter: &[u8]) -> Position {
-        codec::decode(filter).unwrap_or_default()
+    /// The hundreds of the last topic's byte.
+    fn subtopic_of_command(command: &[u8], _: PartitionId) -> u32 {
+        command.strip_prefix(TOPICS).and_then(<[u8]>::last).map_or(0, |it| (it / 100).into())
+    }
+
+    /// Whatever follows the filter's position.
+    fn subtopic_of_filter(filter: &[u8]) -> u32 {
+        codec::decode::<(Position, u32)>(filter).unwrap_or_default().1
+    }
+
+    /// Whatever position the filter begins with.
+    fn spread_until(&self, mut filter: &[u8]) -> Position {
+        codec::take(&mut filter).unwrap_or_default()
     }
 }
 

@@ -18,6 +18,17 @@ pub trait ChangeFeed: StateMachine {
         [here].into()
     }
 
+    /// Whose change this is, if several tenants share `topic`. Each subtopic has its own share of the
+    /// feed's memory. Zero stands for a change that any watcher of the topic may see.
+    fn subtopic_of_command(_command: &[u8], _topic: PartitionId) -> u32 {
+        0
+    }
+
+    /// The one subtopic, beside zero, of which `filter` shows changes. Zero stands for all.
+    fn subtopic_of_filter(_filter: &[u8]) -> u32 {
+        0
+    }
+
     /// Asked of a topic's home: the last position at which a change that `filter` shows could have
     /// been made without this partition taking part. [`STILL_SPREAD`](crate::feed::STILL_SPREAD) if
     /// one still could. Too high an answer only makes watchers ask more questions.
@@ -36,6 +47,8 @@ pub trait ChangeFeed: StateMachine {
 pub struct FeedCalls<S> {
     pub describe_change: fn(&S, &[u8], &[u8], &mut Vec<u8>),
     pub topics: fn(&S, PartitionId, &[u8]) -> Participants,
+    pub subtopic_of_command: fn(&[u8], PartitionId) -> u32,
+    pub subtopic_of_filter: fn(&[u8]) -> u32,
     pub spread_until: fn(&S, &[u8]) -> Position,
     pub show_change: fn(&[u8], &[u8], &mut Vec<u8>),
 }
@@ -44,6 +57,8 @@ impl<S: StateMachine> FeedCalls<S> {
     pub(super) const ABSENT: Self = FeedCalls {
         describe_change: |_, _, _, _| {},
         topics: |_, here, _| [here].into(),
+        subtopic_of_command: |_, _| 0,
+        subtopic_of_filter: |_| 0,
         spread_until: |_, _| Position(0),
         show_change: |_, _, _| {},
     };
@@ -55,6 +70,8 @@ impl<S: ChangeFeed> Parts<S> {
         self.feed = FeedCalls {
             describe_change: S::describe_change,
             topics: S::topics,
+            subtopic_of_command: S::subtopic_of_command,
+            subtopic_of_filter: S::subtopic_of_filter,
             spread_until: S::spread_until,
             show_change: S::show_change,
         };

@@ -348,7 +348,10 @@ impl<S: StateMachine> Lanes<S> {
 
     pub fn snapshot(&self, partition: PartitionId) -> Snapshot<S> {
         let snapshot = self.lock_for(partition).snapshot(partition);
-        snapshot.expect("a lane never forgets a partition")
+        snapshot.unwrap_or_else(|| {
+            assert!(self.alteration().is_some(), "a sound lane never forgets a partition");
+            Snapshot::from_vacancy(partition, Default::default())
+        })
     }
 }
 

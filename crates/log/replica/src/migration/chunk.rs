@@ -129,6 +129,7 @@ impl<S: StateMachine> Lanes<S> {
             let mut lane = self.lock(index);
             if lane.can_admit(header.from, header.through) {
                 lane.admit_rest(&header.partitions);
+                self.collect_report();
             }
         }
         Ok(())

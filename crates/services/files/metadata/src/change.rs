@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use gridlog_machine::Participants;
 use gridlog_machine::codec::{self, Malformed};
 use gridlog_machine::feed::Scope;
+use gridlog_machine::{Participants, PartitionId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::api::{
     Answer, Attributes, Fields, Kind, LeaseAction, Op, Reply, decode_command, decode_reply,
@@ -212,6 +213,24 @@ pub(crate) fn topics(command: &[u8]) -> Participants {
         ),
         Err(_) => Participants::default(),
     }
+}
+
+/// Tells a path's volume from the others that have the same home. It is stored in checkpoints.
+pub(crate) fn subtopic_of(path: &str) -> u32 {
+    /// The names with one home have similar unseeded hashes.
+    const SEED: u64 = 1;
+    match volume_of(path) {
+        "" => 0,
+        volume => xxh3_64_with_seed(volume.as_bytes(), SEED) as u32,
+    }
+}
+
+/// The subtopic of the command's volume in `topic`, or zero if it names two volumes there.
+pub(crate) fn subtopic_of_command(command: &[u8], topic: PartitionId) -> u32 {
+    let Ok((op, _)) = decode_command(command) else { return 0 };
+    let paths = [op.path()].into_iter().chain(op.destination());
+    let subtopics = paths.filter(|path| partition_of(path) == topic).map(subtopic_of);
+    subtopics.reduce(|one, other| if one == other { one } else { 0 }).unwrap_or(0)
 }
 
 fn of<'a>(op: Op<'a>, answer: Answer, aftermaths: Aftermaths<'_>) -> Option<Change<&'a str>> {

@@ -254,6 +254,14 @@ impl ChangeFeed for Spy {
         self.1.topics(here, split(command).1)
     }
 
+    fn subtopic_of_command(command: &[u8], topic: PartitionId) -> u32 {
+        Namespace::subtopic_of_command(split(command).1, topic)
+    }
+
+    fn subtopic_of_filter(filter: &[u8]) -> u32 {
+        Namespace::subtopic_of_filter(filter)
+    }
+
     fn spread_until(&self, filter: &[u8]) -> Position {
         self.1.spread_until(filter)
     }

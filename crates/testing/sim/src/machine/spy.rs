@@ -276,6 +276,14 @@ impl ChangeFeed for Spy {
         self.namespace.topics(here, command)
     }
 
+    fn subtopic_of_command(command: &[u8], topic: PartitionId) -> u32 {
+        Namespace::subtopic_of_command(command, topic)
+    }
+
+    fn subtopic_of_filter(filter: &[u8]) -> u32 {
+        Namespace::subtopic_of_filter(filter)
+    }
+
     fn spread_until(&self, filter: &[u8]) -> Position {
         self.namespace.spread_until(filter)
     }

@@ -102,3 +102,50 @@ fn no_answer_relies_on_a_partitions_altered_number() {
     let (right, given) = (answer(namespace(), op), answer(altered, op));
     assert!(given.is_none() || given == right);
 }
+
+/// Besides the usual, `/v/d` has a leased file, a directory with a file, and so many more files.
+fn namespace_with(files: u64) -> Namespace {
+    let (mut namespace, paths) = (namespace(), (0..files).map(|it| format!("/v/d/more-{it}")));
+    let paths = Vec::from_iter(paths);
+    let ops = [
+        Op::Mkdir { path: "/v/d/e", mode: None, owner: None },
+        create("/v/d/e/f"),
+        create("/v/d/leased"),
+        Op::LeaseAcquire { path: "/v/d/leased", ttl_ms: 1000 },
+    ];
+    for (position, op) in (4..).zip(ops.into_iter().chain(paths.iter().map(|it| create(it)))) {
+        namespace.write(moment(position), &codec::encode(&op)).ok().unwrap();
+    }
+    namespace
+}
+
+#[test]
+fn no_altered_bit_of_a_page_makes_a_request_an_audit_or_a_checkpoint_panic() {
+    let (if_version, token, to_token) = (None, None, None);
+    let ops = [
+        Op::Stat { path: FILE },
+        Op::Stat { path: "/v/d/e/f" },
+        Op::List { path: "/v/d", after: None, limit: None },
+        create("/v/d/file-1"),
+        Op::Delete { path: FILE, if_version, token },
+        Op::Delete { path: "/v/d", if_version, token },
+        Op::Rename { from: FILE, to: "/v/d/e/f", replace: true, token, to_token },
+        Op::Rename { from: "/v/d/e", to: "/v/d/a", replace: false, token, to_token },
+        Op::LeaseAcquire { path: FILE, ttl_ms: 1000 },
+    ];
+    for sound in [0, 70].map(namespace_with) {
+        let directory = sound.store.resolve(Path::of_stored("/v/d")).unwrap();
+        let page = sound.store.directory(directory).entries.unchecked_leaf(b"e");
+        for bit in 0..8 * page.as_bytes().len() {
+            let mut namespace = sound.clone();
+            namespace.store.alter_entries(directory, |it| it.flip(b"e", bit));
+            for op in ops {
+                let given = answer(namespace.clone(), op);
+                assert!(given.is_none() || given == answer(sound.clone(), op), "{op:?}, bit {bit}");
+            }
+            assert!(namespace.audit().is_err(), "bit {bit}");
+            assert!(namespace.into_checkpoint(&mut std::io::sink()).is_err(), "bit {bit}");
+            alteration::take();
+        }
+    }
+}

@@ -282,6 +282,14 @@ impl ChangeFeed for Namespace {
         change::topics(command)
     }
 
+    fn subtopic_of_command(command: &[u8], topic: PartitionId) -> u32 {
+        change::subtopic_of_command(command, topic)
+    }
+
+    fn subtopic_of_filter(filter: &[u8]) -> u32 {
+        str::from_utf8(filter).map_or(0, change::subtopic_of)
+    }
+
     fn spread_until(&self, filter: &[u8]) -> Position {
         str::from_utf8(filter).map_or(Position(0), |path| self.volume_spread_until(volume_of(path)))
     }

@@ -90,6 +90,11 @@ impl Store {
     pub fn alter(&mut self, id: DirectoryId, change: impl FnOnce(&mut Directory)) {
         change(&mut self.directories[id.0 as usize]);
     }
+
+    /// The same for its entries alone. The directory's own checksum stays right.
+    pub fn alter_entries(&mut self, id: DirectoryId, change: impl FnOnce(&mut Tree)) {
+        change(&mut self.directory_mut(id).entries);
+    }
 }
 
 #[cfg(test)]

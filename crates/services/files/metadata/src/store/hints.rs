@@ -62,12 +62,13 @@ impl Clone for Hints {
 }
 
 impl Hints {
+    /// A place among so many `directories`, even if the hint has been altered.
     #[inline]
-    pub fn guess(&self, path: PathHash) -> Option<DirectoryId> {
+    pub fn guess(&self, path: PathHash, directories: usize) -> Option<DirectoryId> {
         let hints = self.bucket(path)?.0.iter().map(|hint| hint.load(Relaxed));
         // No early exit: which way matches cannot be predicted.
         let hint = hints.fold(0, |found, hint| if path.matches(hint) { hint } else { found });
-        (hint != 0).then_some(DirectoryId(hint as u32))
+        (hint != 0 && (hint as u32 as usize) < directories).then_some(DirectoryId(hint as u32))
     }
 
     #[inline]
@@ -158,4 +159,18 @@ fn push_name(path: &mut Vec<u8>, name: &[u8]) {
 
 fn buckets_for(directories: usize) -> usize {
     (directories * 2 / WAYS).next_power_of_two()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::Error;
+    use crate::path::Path;
+
+    #[test]
+    fn a_hint_that_has_come_to_lead_beyond_the_table_is_passed_over() {
+        let store = Store::new();
+        store.hints.remember(PathHash::of(b"/v"), DirectoryId(1 << 20), 1);
+        assert_eq!(store.resolve(Path::of_stored("/v")), Err(Error::NotFound));
+    }
 }

@@ -4,6 +4,7 @@
 //! directory by its place in the table, and so the rename of a directory does not touch it.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use gridlog_machine::alteration;
 use gridlog_machine::checked::checksum;
@@ -53,13 +54,23 @@ impl Leased {
     }
 }
 
+/// The least key that a chunk may hold, with its checksum.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Start(Key, u64);
+
+impl Start {
+    fn new(key: Key) -> Start {
+        Start(key, checksum(&key))
+    }
+}
+
 /// Sorted chunks, each under the least key that it may hold. A clone takes constant time, and the first
 /// change after it copies the map but only one chunk.
 ///
 /// Invariant: it has one entry for each record that has a grant, even one that has run out.
 #[derive(Clone, Default)]
 pub struct LeaseIndex {
-    chunks: Arc<BTreeMap<Key, Arc<Vec<Leased>>>>,
+    chunks: Arc<BTreeMap<Start, Arc<Vec<Leased>>>>,
     pub bytes: u64,
 }
 
@@ -119,9 +130,9 @@ impl LeaseIndex {
     }
 
     fn put(&mut self, leased: Leased) {
-        let chunks = Arc::make_mut(&mut self.chunks);
-        let Some((_, chunk)) = chunks.range_mut(..=leased.key).next_back() else {
-            chunks.insert(Key::default(), Arc::new(vec![leased]));
+        let (start, chunks) = (self.start_of(leased.key), Arc::make_mut(&mut self.chunks));
+        let Some(chunk) = chunks.get_mut(&start) else {
+            chunks.insert(start, Arc::new(vec![leased]));
             return;
         };
         let chunk = Arc::make_mut(chunk);
@@ -132,28 +143,41 @@ impl LeaseIndex {
             let kept = chunk.partition_point(|it| it.key < start);
             if kept > 0 {
                 let later = chunk.split_off(kept);
-                chunks.insert(start, Arc::new(later));
+                chunks.insert(Start::new(start), Arc::new(later));
             }
         }
     }
 
     fn take(&mut self, key: Key, parent: DirectoryId, name: &[u8]) {
-        let chunks = Arc::make_mut(&mut self.chunks);
-        let Some((&start, chunk)) = chunks.range_mut(..=key).next_back() else { return };
+        let (start, chunks) = (self.start_of(key), Arc::make_mut(&mut self.chunks));
+        let Some(chunk) = chunks.get_mut(&start) else { return };
         let chunk = Arc::make_mut(chunk);
         chunk.retain(|it| (it.key, it.parent, &*it.name) != (key, parent, name));
         // The first chunk stays, since most partitions have one lease at a time.
-        if chunk.is_empty() && start != Key::default() {
+        if chunk.is_empty() && start.0 != Key::default() {
             chunks.remove(&start);
         } else if chunk.len() < chunk.capacity() / 4 {
             chunk.shrink_to(chunk.len() + 1);
         }
     }
 
+    /// The start of the chunk where `key` belongs. A search that an altered start has misled ends next to
+    /// that start, so this checks the neighbours of its own search and of the caller's.
+    fn start_of(&self, key: Key) -> Start {
+        let search = |sought: Start| {
+            let before = self.chunks.range(..=sought).next_back().map(|it| *it.0);
+            let after = self.chunks.range((Excluded(sought), Unbounded)).next().map(|it| *it.0);
+            if before.into_iter().chain(after).any(|it| it != Start::new(it.0)) {
+                alteration::report("a key of the index of leases does not match its checksum");
+            }
+            before.unwrap_or(Start::new(Key::default()))
+        };
+        search(search(Start::new(key)))
+    }
+
     fn from(&self, first: Key) -> impl Iterator<Item = &Leased> {
-        let start = self.chunks.range(..=first).next_back().map_or(first, |(&start, _)| start);
         self.chunks
-            .range(start..)
+            .range(self.start_of(first)..)
             .flat_map(|(_, chunk)| chunk.iter())
             .inspect(|it| it.check())
             .skip_while(move |it| it.key < first)
@@ -291,7 +315,7 @@ mod tests {
     }
 
     /// Whether the lease with token 20 of 100 is found, unless an alteration was reported.
-    fn is_found_after(alter: fn(&mut BTreeMap<Key, Arc<Vec<Leased>>>)) -> Option<bool> {
+    fn is_found_after(alter: fn(&mut BTreeMap<Start, Arc<Vec<Leased>>>)) -> Option<bool> {
         let mut index = LeaseIndex::default();
         (0..100).for_each(|token| index.put(Leased::new((token, 1), DirectoryId::ROOT, b"f")));
         alter(Arc::make_mut(&mut index.chunks));
@@ -301,7 +325,7 @@ mod tests {
 
     #[test]
     fn a_search_reports_an_altered_entry_of_the_index() {
-        fn entry(chunks: &mut BTreeMap<Key, Arc<Vec<Leased>>>) -> &mut Leased {
+        fn entry(chunks: &mut BTreeMap<Start, Arc<Vec<Leased>>>) -> &mut Leased {
             &mut Arc::make_mut(chunks.values_mut().next().unwrap())[20]
         }
         assert_eq!(is_found_after(|_| {}), Some(true));
@@ -312,12 +336,23 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "altered-memory-is-read-before-its-audit")]
     fn no_search_relies_on_an_altered_key_of_the_map_of_chunks() {
-        let is_found = is_found_after(|chunks| {
-            let second = chunks.remove(&(24, 1)).unwrap();
-            chunks.insert((24 ^ 8, 1), second);
-        });
-        assert_ne!(is_found, Some(false), "altered-memory-is-read-before-its-audit");
+        let mut sound = LeaseIndex::default();
+        (0..600).for_each(|token| sound.put(Leased::new((token, 1), DirectoryId::ROOT, b"f")));
+        for (&start, bit) in sound.chunks.keys().flat_map(|it| (0..11).map(move |bit| (it, bit))) {
+            let (mut index, mut altered) = (sound.clone(), start);
+            altered.0.0 ^= 1 << bit;
+            let chunks = Arc::make_mut(&mut index.chunks);
+            let chunk = chunks.remove(&start).unwrap();
+            // Bad memory leaves a key in its place, and an insertion does so only if the order is the same.
+            if chunks.range(start.min(altered)..=start.max(altered)).next().is_some() {
+                continue;
+            }
+            chunks.insert(altered, chunk);
+            for token in 0..600 {
+                let is_found = index.from((token, 1)).next().is_some_and(|it| it.key.0 == token);
+                assert!(alteration::take().is_some() || is_found, "token {token}, bit {bit}");
+            }
+        }
     }
 }

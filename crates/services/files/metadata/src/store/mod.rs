@@ -219,7 +219,7 @@ impl Store {
     /// The directory at `path`.
     pub fn resolve(&self, path: Path<'_>) -> Result<DirectoryId, Error> {
         let hash = PathHash::of(path.as_str().as_bytes());
-        if let Some(guess) = self.hints.guess(hash)
+        if let Some(guess) = self.hints.guess(hash, self.directories.len())
             && self.has_path(guess, path)
         {
             return Ok(guess);

@@ -120,7 +120,7 @@ impl<'a> PrefetchRequest<'a> {
 
     #[inline]
     fn guess_directory(&mut self) {
-        self.guess = self.store.hints.guess(self.hash);
+        self.guess = self.store.hints.guess(self.hash, self.store.directories.len());
         self.guess.inspect(|id| self.store.directories.prefetch_pointer(id.0 as usize));
     }
 
@@ -149,7 +149,8 @@ impl<'a> PrefetchRequest<'a> {
 
     #[inline]
     fn fetch_directory(&self, id: DirectoryId) -> Option<&'a Directory> {
-        if id == DirectoryId::ROOT {
+        // The parent that a climb follows may have been altered.
+        if id == DirectoryId::ROOT || id.0 as usize >= self.store.directories.len() {
             return None;
         }
         let directory = self.store.unchecked_directory(id);

@@ -142,3 +142,40 @@ fn split(index: usize) -> (usize, usize, usize) {
     let chunk = index / CHUNK_ITEMS;
     (chunk / GROUP_CHUNKS, chunk % GROUP_CHUNKS, index % CHUNK_ITEMS)
 }
+
+#[cfg(test)]
+mod tests {
+    use gridlog_machine::alteration;
+
+    use crate::api::Kind;
+    use crate::path::Path;
+    use crate::store::{Record, Store};
+
+    #[test]
+    #[should_panic(expected = "altered-memory-is-read-before-its-audit")]
+    fn no_lookup_relies_on_a_pointer_that_has_come_to_lead_to_another_sound_chunk() {
+        let mut store = Store::new();
+        for (id, path) in (1..).zip((0..600).map(|it| format!("/{it}")).chain(["/200/d".into()])) {
+            let place = store.locate(Path::of_stored(&path)).unwrap();
+            store.set(&place, Some(&Record::blank(Kind::Directory, id)));
+        }
+        *store.directories.chunk_mut(0, 1) = store.directories.groups[0][2].clone();
+        let is_found = store.locate(Path::of_stored("/200/d")).unwrap().occupant.is_some();
+        assert!(
+            alteration::take().is_some() || is_found,
+            "altered-memory-is-read-before-its-audit"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "altered-memory-panics")]
+    fn an_altered_length_of_the_table_makes_no_write_panic() {
+        let outcome = std::panic::catch_unwind(|| {
+            let mut store = Store::new();
+            store.directories.len ^= 1 << 20;
+            let place = store.locate(Path::of_stored("/v")).unwrap();
+            store.set(&place, Some(&Record::blank(Kind::Directory, 1)));
+        });
+        assert!(outcome.is_ok(), "altered-memory-panics");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use super::{FILLED_VALUE_BYTES, LeafBuilder, PageBuilder, Tree};
+use super::{FILLED_VALUE_BYTES, LeafBuilder, MAX_FANOUT, PageBuilder, Tree};
 
 impl Tree {
     /// Visits the entries in order, from the first whose name is at least `start`.
@@ -78,7 +78,8 @@ impl Tree {
             }
             node = branch.children[index].get();
         }
-        (node.fanout(), limit)
+        // The leaf has not been checked yet.
+        (node.fanout().min(MAX_FANOUT), limit)
     }
 }
 

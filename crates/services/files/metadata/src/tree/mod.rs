@@ -168,7 +168,8 @@ impl Tree {
         match self {
             // No name is empty, so an empty `after` needs no search.
             Tree::Leaf(page) => {
-                visit(page.checked(), if after.is_empty() { 0 } else { page.rank(after) })
+                let page = page.checked();
+                visit(page, if after.is_empty() { 0 } else { page.rank(after) })
             }
             Tree::Branch(branch) => {
                 let children = &branch.children[branch.index_of(after)..];
@@ -193,8 +194,8 @@ impl Tree {
     ) -> ControlFlow<B> {
         match self {
             Tree::Leaf(page) => {
-                let visited = visit(&page);
-                // Afterwards, since a checkpoint may pause in the middle of a leaf.
+                let visited = visit(page.checked());
+                // Afterwards too, since a checkpoint may pause in the middle of a leaf.
                 page.checked();
                 visited
             }
@@ -270,7 +271,9 @@ impl Tree {
     fn edit_below(&mut self, name: &[u8], change: impl FnOnce(&mut Page)) {
         match self {
             Tree::Leaf(page) => {
-                page.checked();
+                if page.if_sound().is_none() {
+                    *page = Page::default();
+                }
                 change(page);
             }
             Tree::Branch(branch) => {
@@ -384,6 +387,7 @@ impl Branch {
     fn index_of(&self, name: &[u8]) -> usize {
         if self.children.len() != self.keys().len() + 1 {
             alteration::report("a branch has the wrong number of children");
+            return 0;
         }
         self.separators.rank(name)
     }

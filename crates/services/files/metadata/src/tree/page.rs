@@ -14,6 +14,7 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use gridlog_machine::alteration;
 use gridlog_machine::cache::{LINE_BYTES, fetch, fetch_line, fetch_span};
@@ -53,9 +54,15 @@ impl Page {
     /// Reports an [`alteration`] if the page is not as its last change left it. Any one wrong bit
     /// shows. The whole page is read, since an answer also relies on what it does not hold.
     #[inline]
+    pub fn if_sound(&self) -> Option<&Page> {
+        self.audit_seal().map_err(alteration::report).ok().map(|()| self)
+    }
+
+    /// The same check. An empty page stands in for an altered one, whose lengths may lead anywhere.
+    #[inline]
     pub fn checked(&self) -> &Page {
-        self.audit_seal().unwrap_or_else(alteration::report);
-        self
+        static EMPTY: LazyLock<Page> = LazyLock::new(Page::default);
+        self.if_sound().unwrap_or_else(|| &EMPTY)
     }
 
     /// The same check, for a caller that can stop.
@@ -109,6 +116,7 @@ impl Page {
         };
         if !self.has_sound_cell(index) {
             alteration::report("an entry does not match its checksum");
+            return None;
         }
         Some(value)
     }
@@ -158,7 +166,10 @@ impl Page {
     pub fn prefetch_cell(&self, name: &[u8]) {
         match self.candidates(name) {
             0 => self.prefetch(),
-            candidates => fetch(&self.0[self.cell(candidates.trailing_zeros() as usize)]),
+            candidates => self
+                .unchecked_cell(candidates.trailing_zeros() as usize)
+                .into_iter()
+                .for_each(fetch),
         }
     }
 
@@ -168,7 +179,8 @@ impl Page {
         let mut candidates = self.candidates(name);
         while candidates != 0 {
             let index = candidates.trailing_zeros() as usize;
-            let (found, value) = self.entry(index);
+            let (&length, rest) = self.unchecked_cell(index)?.split_first()?;
+            let (found, value) = rest.split_at_checked(length.into())?;
             if found == name {
                 return Some((index, value));
             }
@@ -297,12 +309,16 @@ impl Page {
     /// A bit for each entry that has the tag of `name`.
     #[inline]
     fn candidates(&self, name: &[u8]) -> u64 {
-        let (count, tag, tags) = (self.len(), tag(name), &self.0[COUNT_BYTES..]);
+        let (count, tag, tags) = (self.len().min(WINDOW_BYTES), tag(name), &self.0[COUNT_BYTES..]);
         match tags.first_chunk() {
             Some(window) if count > 0 => {
                 places_of(tag, window) & u64::MAX >> (WINDOW_BYTES - count)
             }
-            _ => tags[..count].iter().rev().fold(0, |later, &it| later << 1 | u64::from(it == tag)),
+            _ => tags
+                .iter()
+                .take(count)
+                .rev()
+                .fold(0, |later, &it| later << 1 | u64::from(it == tag)),
         }
     }
 
@@ -319,6 +335,12 @@ impl Page {
     fn cell(&self, index: usize) -> Range<usize> {
         let (_, end_at, cell_at) = self.places(index);
         cell_at..cells_at(self.len()) + read_u16(&self.0, end_at)
+    }
+
+    /// A cell of a page that has not been checked, unless it would lie outside the page.
+    #[inline]
+    fn unchecked_cell(&self, index: usize) -> Option<&[u8]> {
+        if cells_at(self.len()) > self.0.len() { None } else { self.0.get(self.cell(index)) }
     }
 
     fn used(&self) -> usize {

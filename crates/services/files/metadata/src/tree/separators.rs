@@ -33,8 +33,10 @@ struct Prefix {
 }
 
 impl Separators {
+    /// It is empty if the names have been altered.
     pub fn get(&self, index: usize) -> &[u8] {
-        self.names.checked().entry(index).0
+        let names = self.names.checked();
+        if index < names.len() { names.entry(index).0 } else { &[] }
     }
 
     pub fn all(&self) -> impl Iterator<Item = &[u8]> {
@@ -51,6 +53,7 @@ impl Separators {
     pub fn rank(&self, name: &[u8]) -> usize {
         if self.prefix.checksum() != self.prefix.seal {
             alteration::report("a branch's prefix does not match its checksum");
+            return 0;
         }
         let rest = match self.prefix.strip_from(name) {
             Ok(rest) => rest,
@@ -67,15 +70,17 @@ impl Separators {
     }
 
     pub fn insert(&mut self, index: usize, name: &[u8]) {
-        self.names.checked();
-        self.names.insert(index, name, &[]);
-        (self.prefix, self.keys) = keys_of(&self.names);
+        if self.names.if_sound().is_some_and(|it| index <= it.len()) {
+            self.names.insert(index, name, &[]);
+            (self.prefix, self.keys) = keys_of(&self.names);
+        }
     }
 
     pub fn remove(&mut self, index: usize) {
-        self.names.checked();
-        self.names.remove(index);
-        (self.prefix, self.keys) = keys_of(&self.names);
+        if index < self.names.checked().len() {
+            self.names.remove(index);
+            (self.prefix, self.keys) = keys_of(&self.names);
+        }
     }
 }
 
@@ -149,7 +154,7 @@ mod tests {
         let flips: [(usize, Flip); 4] = [
             (64 * names.len(), |it, bit| it.keys[bit / 64] ^= 1 << (bit % 64)),
             (8 * MOST_PREFIX_BYTES, |it, bit| it.prefix.bytes[bit / 8] ^= 1 << (bit % 8)),
-            (5, |it, bit| it.prefix.length ^= 1 << bit),
+            (8, |it, bit| it.prefix.length ^= 1 << bit),
             (8 * names[0].len(), |it, bit| {
                 let start = it.get(20).as_ptr().addr() - it.names.as_bytes().as_ptr().addr();
                 it.names.flip(8 * start + bit);

@@ -246,6 +246,17 @@ fn ranges_are_inserted_and_removed_as_in_a_btree_map_and_leave_the_tree_balanced
 }
 
 impl Tree {
+    /// Flips one bit of the leaf where `name` belongs.
+    pub fn flip(&mut self, name: &[u8], bit: usize) {
+        match self {
+            Tree::Leaf(page) => page.flip(bit),
+            Tree::Branch(branch) => {
+                let index = branch.index_of(name);
+                Arc::make_mut(branch).children[index].edit(|child| child.flip(name, bit));
+            }
+        }
+    }
+
     /// Flips the lowest bit of the last byte of a name, as bad memory would.
     pub fn spoil(&mut self, name: &[u8]) {
         self.edit_below(name, |page| {
@@ -276,7 +287,6 @@ fn any_one_bit_that_changes_in_a_page_is_reported() {
     }
 }
 
-/// A lookup that panics gives no answer, so it gives no wrong one.
 #[test]
 fn no_one_bit_that_changes_in_a_page_changes_a_lookup_without_a_report() {
     // The names differ by single bits, and two of them probably share a tag.
@@ -287,8 +297,8 @@ fn no_one_bit_that_changes_in_a_page_changes_a_lookup_without_a_report() {
         let mut page = sound.clone();
         page.flip(bit);
         for name in (0..50).map(|n| format!("part-{n:04}").into_bytes()) {
-            let found = std::panic::catch_unwind(|| page.get(&name).map(<[u8]>::to_vec));
-            let is_wrong = found.is_ok_and(|found| found.as_ref() != map.get(&name));
+            page.prefetch_cell(&name);
+            let is_wrong = page.get(&name) != map.get(&name).map(Vec::as_slice);
             assert!(alteration::take().is_some() || !is_wrong, "bit {bit}");
             changed += usize::from(is_wrong);
         }

@@ -91,3 +91,15 @@ fn an_event_says_what_is_there_now_and_what_has_gone() {
         assert_eq!((left.entry, left.exchanged, left.dropped_id), expected, "{op:?}");
     }
 }
+
+#[test]
+fn volumes_with_one_home_share_a_subtopic_only_for_a_rename_between_them() {
+    let (one, other) = ("/customer-206/f", "/customer-331/f");
+    assert_eq!(partition_of(one), partition_of(other));
+    let of = |op: Op<'_>| Namespace::subtopic_of_command(&codec::encode(&op), partition_of(one));
+    let [own, others, all] =
+        ["/customer-206", other, "/"].map(|it| Namespace::subtopic_of_filter(it.as_bytes()));
+    assert!(own != others && all == 0);
+    let ops = [create(one, 0), rename("/w/f", one), rename(other, "/w/f"), rename(one, other)];
+    assert_eq!(ops.map(of), [own, own, others, 0]);
+}
