@@ -22,7 +22,7 @@ const LEAST_ADDED_RESULTS_BYTES: u64 = 4 << 20;
 /// The copies of the session table may take this fraction of it.
 const SESSIONS_POOL_DIVISOR: u64 = 8;
 /// What one lane's copy of a session takes, when its hash table has just grown.
-const BYTES_PER_SESSION: u64 = 192;
+pub const BYTES_PER_SESSION: u64 = 192;
 
 /// The bytes that each tenant holds in stored results and queued commands, sorted by tenant.
 pub type Holdings = Vec<(Principal, u64)>;
@@ -234,6 +234,18 @@ mod tests {
                 let capacity = baseline.most_sessions(full);
                 assert!((capacity - capacity / NEWCOMERS_DIVISOR) / 2 > sessions + 1000);
             }
+        }
+    }
+
+    #[test]
+    fn the_pool_for_results_is_a_quarter_of_the_limit_on_a_half_full_shard() {
+        for limit in LIMITS {
+            let baseline = Baseline::of(held(limit, limit / 2));
+            let is_refused = |bytes| {
+                let now = Held { holdings: &[(TENANT, bytes)], ..held(limit, limit / 2 + bytes) };
+                baseline.over_budget(now) == [TENANT]
+            };
+            assert_eq!([limit / 8, limit / 8 + 1].map(is_refused), [false, true]);
         }
     }
 

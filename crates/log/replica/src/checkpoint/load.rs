@@ -2,13 +2,13 @@
 //!
 //! A replica that shares its machine has few lanes, but is of no use until it has loaded. So the
 //! load runs on a temporary set of lanes, which may be larger, and then hands over the partitions.
+//! Each lane has a copy of the session table, so it hands them over early if that becomes large.
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use gridlog_execution::{GlobalState, SlotIndex};
+use gridlog_execution::GlobalState;
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogId, PartitionId, Slot, StateMachine};
@@ -16,24 +16,12 @@ use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Floors, Journal, Origin, high_water};
 
 use super::journal_writer::JournalWriter;
+use super::replay::Replay;
 use super::replay_check::ReplayCheck;
 use super::snapshots::SnapshotReader;
-use crate::allocator::collect_own_pages;
 use crate::job::Loaded;
 use crate::lanes::{Lanes, pending_imports};
-use crate::sync::{Barrier, mpsc, thread};
-
-/// The lanes meet at least once in this many pages of the journal. They are then balanced, their feed is
-/// trimmed, and they compact if that is due.
-const MOST_PAGES_PER_MEETING: u64 = 32;
-/// Between two meetings they also replay at most this fraction of the memory that is allowed beside the state.
-const ALLOWANCE_DIVISOR: u64 = 16;
-
-/// Consecutive slots of the journal.
-struct Page {
-    slots: Vec<(Slot, Value)>,
-    index: SlotIndex,
-}
+use crate::sync::thread;
 
 pub(crate) struct Loader<'a, S, F: Fs> {
     pub lanes: &'a Lanes<S>,
@@ -52,10 +40,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     pub fn load(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
         // Drop the old state first, so that the old and the new are never in memory together.
         self.lanes.reset(self.genesis);
-        let lanes = self.lanes.for_loading();
-        let loaded = Loader { lanes: &lanes, ..*self }.read_disk()?;
-        self.lanes.inherit(lanes);
-        Ok(loaded)
+        self.read_disk().inspect_err(|_| self.lanes.reset(self.genesis))
     }
 
     fn read_disk(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
@@ -66,11 +51,14 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             Some(manifest) => (manifest.global, manifest.floors),
             None => (self.genesis.clone(), Floors::new()),
         };
-        self.lanes.reset(&manifest);
+        let temporary = self.lanes.for_loading(manifest.session_count() as u64);
+        let first = temporary.as_ref().unwrap_or(self.lanes);
+        first.reset(&manifest);
         self.journal_writer.placed_at.store(manifest.placed_at().0, Relaxed);
 
         let (mut whole_at, mut outdated) = (manifest.slot(), Vec::new());
-        let reader = SnapshotReader { files, threads: self.parallel.then(|| self.lanes.count()) };
+        let reader =
+            SnapshotReader { files, threads: self.parallel.then(|| self.lanes.load_threads()) };
         let (logs, snapshots) = reader.read_newest(
             present.into_iter().collect(),
             &manifest,
@@ -88,7 +76,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             {
                 outdated.push(partition);
             }
-            self.lanes.install(snapshot);
+            first.install(snapshot);
         }
         if let Some((partition, floor)) = floors.pop_first() {
             let complaint = format!(
@@ -98,15 +86,18 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
         }
 
-        tracing::info!(manifest_slot = %manifest.slot(), "read the snapshots; replaying the journal");
+        let manifest_slot = manifest.slot();
+        drop(manifest);
+        tracing::info!(%manifest_slot, "read the snapshots; replaying the journal");
         let origin = Origin { owner: self.journal_writer.owner, log: files_log };
         let check = ReplayCheck::new(&self.journal_writer.fs, origin, whole_at)?;
-        let journal = self.replay(manifest.slot(), &check)?;
-        check.finish(self.lanes.count())?;
-        let global = self.lanes.global();
-        let (epoch, pending_imports) = (global.epoch(), pending_imports(&self.lanes.lock(0)));
-        let (slot, manifest_slot) = (global.slot(), manifest.slot());
-        let log = only_log(files_log.into_iter().chain(global.log()))?;
+        let journal = self.replay(first, manifest_slot, &check)?;
+        check.finish()?;
+        let lane = self.lanes.lock(0);
+        let (global, pending_imports) = (lane.global(), pending_imports(&lane));
+        let (slot, epoch, replayed_log) = (global.slot(), global.epoch(), global.log());
+        drop(lane);
+        let log = only_log(files_log.into_iter().chain(replayed_log))?;
         let high_water = high_water::recorded(&self.journal_writer.fs, Origin { log, ..origin })?;
         let loaded = Loaded {
             slot,
@@ -120,72 +111,60 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
             manifest_slot,
             pending_imports,
         };
-        self.journal_writer.open(journal, global.log(), slot, high_water);
+        self.journal_writer.open(journal, replayed_log, slot, high_water);
         Ok((loaded, outdated))
     }
 
-    fn replay(&self, manifest_slot: Slot, check: &ReplayCheck) -> io::Result<Journal<F>> {
-        let lanes = 0..self.lanes.count();
-        if !self.parallel {
-            return self.read_journal(manifest_slot, |page| {
-                for lane in lanes.clone() {
-                    check.on_replayed(self.lanes.replay(lane, &page.slots, &page.index));
-                }
-                self.lanes.balance();
-            });
-        }
-        let meeting = &Barrier::new(lanes.len());
-        // The reader runs ahead of the slowest lane, using memory that is meant for the journal's
-        // backlog and is idle during a load.
+    /// Replays the journal, beginning on the `first` lanes. The serving lanes have the state afterwards.
+    fn replay(
+        &self,
+        first: &Lanes<S>,
+        manifest_slot: Slot,
+        check: &ReplayCheck,
+    ) -> io::Result<Journal<F>> {
         let tuning = &self.journal_writer.tuning;
-        let pages_ahead = tuning.backlog_bytes / 2 / tuning.page_bytes as usize;
+        if !self.parallel {
+            return self.replay_with(first, manifest_slot, |lanes| Replay::inline(lanes, check));
+        }
         thread::scope(|scope| {
-            let start = |lane| {
-                let (queue, pages) = mpsc::sync_channel::<Arc<Page>>(pages_ahead);
-                scope.spawn(move || self.replay_lane(lane, pages.iter(), meeting, check));
-                queue
-            };
-            let queues: Vec<_> = lanes.map(start).collect();
-            self.read_journal(manifest_slot, |page| {
-                queues.iter().for_each(|to| _ = to.send(page.clone()))
+            self.replay_with(first, manifest_slot, |lanes| {
+                Replay::on_threads(scope, lanes, check, tuning)
             })
         })
     }
 
-    fn replay_lane(
-        &self,
-        lane: usize,
-        pages: impl Iterator<Item = Arc<Page>>,
-        meeting: &Barrier,
-        check: &ReplayCheck,
-    ) {
-        let step_bytes = self.lanes.allowance_bytes() / ALLOWANCE_DIVISOR;
-        let period =
-            (step_bytes / self.journal_writer.tuning.page_bytes).clamp(1, MOST_PAGES_PER_MEETING);
-        for (index, page) in pages.enumerate() {
-            check.on_replayed(self.lanes.replay(lane, &page.slots, &page.index));
-            if index % period as usize == 0 {
-                collect_own_pages();
-                if meeting.wait().is_leader() {
-                    let sizes = (0..self.lanes.count()).map(|it| self.lanes.lock(it).size_bytes());
-                    self.lanes.review_compaction(sizes.sum());
-                    self.lanes.balance();
-                }
-                meeting.wait();
-                // No client waits for these lanes.
-                while self.lanes.compact(lane, usize::MAX) {}
+    fn replay_with<'a: 'scope, 'scope>(
+        &'a self,
+        first: &'a Lanes<S>,
+        manifest_slot: Slot,
+        start: impl Fn(&'a Lanes<S>) -> Replay<'scope, S>,
+    ) -> io::Result<Journal<F>> {
+        // The lanes may be some pages behind, so this counts each record that could open a session.
+        let mut sessions = first.lock(0).global().session_count() as u64;
+        let (mut replay, mut is_handed_over) = (start(first), std::ptr::eq(first, self.lanes));
+        let journal = self.read_journal(manifest_slot, |slots| {
+            let batches = slots.iter().flat_map(|(_, value)| value.batches());
+            sessions += batches.map(|batch| u64::from(batch.broadcast_width)).sum::<u64>();
+            if !is_handed_over && !first.can_copy_sessions(sessions) {
+                replay.finish();
+                self.lanes.inherit(first);
+                (replay, is_handed_over) = (start(self.lanes), true);
             }
+            replay.push(slots);
+        })?;
+        replay.finish();
+        if !is_handed_over {
+            self.lanes.inherit(first);
         }
+        Ok(journal)
     }
 
     fn read_journal(
         &self,
         manifest_slot: Slot,
-        apply: impl Fn(Arc<Page>),
+        mut apply: impl FnMut(Vec<(Slot, Value)>),
     ) -> io::Result<Journal<F>> {
         let JournalWriter { fs, owner, tuning, .. } = self.journal_writer;
-        let apply =
-            |slots: Vec<_>| apply(Arc::new(Page { index: self.lanes.index_slots(&slots), slots }));
         let (mut page, mut bytes) = (Vec::new(), 0);
         let journal = Journal::open(
             fs.clone(),

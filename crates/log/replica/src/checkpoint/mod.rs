@@ -26,6 +26,7 @@ mod load;
 mod outgrown;
 pub(crate) mod plan;
 pub(crate) mod recipients;
+mod replay;
 mod replay_check;
 mod scrubber;
 mod snapshots;

@@ -15,8 +15,8 @@ use crate::sync::Mutex;
 
 pub(crate) struct ReplayCheck {
     recorded: Option<StateHash>,
-    /// Each lane's part of the hash at the recorded slot.
-    parts: Mutex<Vec<StateHash>>,
+    /// Each lane's part of the hash at the recorded slot, with the number of lanes that there were then.
+    parts: Mutex<Vec<(StateHash, usize)>>,
 }
 
 impl ReplayCheck {
@@ -26,16 +26,18 @@ impl ReplayCheck {
         Ok(ReplayCheck { recorded, parts: Mutex::default() })
     }
 
-    /// Takes the hashes that one lane computed while it replayed some slots.
-    pub fn on_replayed(&self, hashes: Vec<StateHash>) {
+    /// Takes the hashes that one of so many `lanes` computed while it replayed some slots.
+    pub fn on_replayed(&self, lanes: usize, hashes: Vec<StateHash>) {
         let is_recorded = |hash: &StateHash| self.recorded.is_some_and(|it| it.slot == hash.slot);
-        self.parts.lock().extend(hashes.into_iter().filter(is_recorded));
+        self.parts.lock().extend(hashes.into_iter().filter(is_recorded).map(|it| (it, lanes)));
     }
 
     /// Passes if the replay did not reach the recorded slot with every partition present.
-    pub fn finish(self, lanes: usize) -> io::Result<()> {
-        let parts = self.parts.into_inner();
-        let Some(recorded) = self.recorded.filter(|_| parts.len() == lanes) else { return Ok(()) };
+    pub fn finish(self) -> io::Result<()> {
+        let (parts, lanes): (Vec<_>, Vec<_>) = self.parts.into_inner().into_iter().unzip();
+        let Some(recorded) = self.recorded.filter(|_| lanes.first() == Some(&parts.len())) else {
+            return Ok(());
+        };
         if StateHash::sum(&parts) == recorded {
             return Ok(());
         }

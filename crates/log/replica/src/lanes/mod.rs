@@ -20,6 +20,7 @@ use gridlog_execution::{
     GlobalState, Lane, LaneConfig, LoadingFeed, MemoryBudget, Output, RecordIndex, SlotIndex,
     Snapshot, Submission, lane_of,
 };
+use gridlog_protocol::client_memory::BYTES_PER_SESSION;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{PartitionId, Slot, StateMachine};
@@ -35,6 +36,9 @@ use crate::migration::PendingImports;
 use crate::sync::{
     Barrier, MappedRwLockWriteGuard, Mutex, RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard,
 };
+
+/// A load's additional copies of the session table may take this fraction of what is allowed beside the state.
+const SESSION_COPIES_DIVISOR: u64 = 16;
 
 /// All the lanes of a replica. Each partition belongs to exactly one lane at a time.
 ///
@@ -136,12 +140,17 @@ impl<S: StateMachine> Lanes<S> {
         }
     }
 
-    /// Creates empty lanes for the same replica, one for each thread that a load should use.
-    pub fn for_loading(&self) -> Self {
-        Lanes::in_place_of(
-            self.count(),
-            &Setup { lanes: self.load_threads(), ..self.setup.clone() },
-        )
+    /// Creates empty lanes for the same replica, one for each thread that a replay should use.
+    /// Gives `None` if they would have no memory for so many sessions.
+    pub fn for_loading(&self, sessions: u64) -> Option<Self> {
+        let setup = Setup { lanes: self.load_threads(), ..self.setup.clone() };
+        Some(Lanes::in_place_of(self.count(), &setup)).filter(|it| it.can_copy_sessions(sessions))
+    }
+
+    /// Whether there is memory for so many sessions in each of these temporary lanes. No limit counts them.
+    pub fn can_copy_sessions(&self, sessions: u64) -> bool {
+        self.count() as u64 * sessions * BYTES_PER_SESSION
+            <= self.allowance_bytes() / SESSION_COPIES_DIVISOR
     }
 
     pub fn loading_feed(&self) -> LoadingFeed {
@@ -155,14 +164,15 @@ impl<S: StateMachine> Lanes<S> {
         }
     }
 
-    /// Replaces the state with that of `loaded`, which may have a different number of lanes.
-    pub fn inherit(&self, loaded: Self) {
+    /// Takes the state of `loaded`, which may have a different number of lanes, in place of its own.
+    pub fn inherit(&self, loaded: &Self) {
         loaded.trim_shared_feed();
-        self.reset(&loaded.global());
+        self.reset(loaded.lock(0).global());
         *self.alteration.lock() = loaded.alteration();
-        for mut from in loaded.cells.into_iter().map(RwLock::into_inner) {
-            (0..self.count()).for_each(|index| self.lock(index).inherit(&mut from.lane));
+        for mut from in loaded.lock_all() {
+            (0..self.count()).for_each(|index| self.lock(index).inherit(&mut from));
         }
+        loaded.reset(&GlobalState::genesis(&self.setup.first));
     }
 
     /// The size of the commands that each partition has run since the last call, if it has run any.

@@ -1,15 +1,17 @@
 //! A partition that has outgrown its bundle can be on the disk twice, but is in memory only once.
+//! A load also makes no extra copies of a large session table.
 
 use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 
 use gridlog_kv::Op;
-use gridlog_protocol::{Moment, NodeId, PartitionId, Slot, StateMachine};
+use gridlog_protocol::wire::value::Broadcast;
+use gridlog_protocol::{Moment, NodeId, PartitionId, Principal, Slot, StateMachine};
 use gridlog_replica::{Event, Inline, Job, Round, Tuning};
 use gridlog_storage::{Fs, MemFs};
 
-use crate::log::{Log, membership, setup};
+use crate::log::{HUB, Log, membership, reply_to, setup};
 
 const KEY: &[u8] = b"key";
 /// Each command adds this much to the state. The second takes a partition out of its bundle.
@@ -138,4 +140,31 @@ fn a_checkpoint_removes_a_partition_from_the_bundle_that_it_has_outgrown() {
     assert!(replica.has_own_file());
     replica.load();
     assert_eq!(RESTORED.get(), 1);
+}
+
+#[test]
+fn a_replay_that_leaves_its_temporary_lanes_for_many_sessions_gives_the_same_state() {
+    let (first, fs) = (Arc::new(membership(1)), MemFs::new());
+    let tuning = Tuning { state_limit_bytes: 16 << 20, load_threads: 64, ..Tuning::tiny() };
+    let setup = setup(NodeId(0), &first, Tuning { backlog_bytes: 1 << 20, ..tuning });
+    let mut executor = Inline::<gridlog_kv::Store, _>::new(fs, setup);
+    let (mut log, mut applied) = (Log::new(&first), 0);
+    // The first load finds the sessions in the journal, and the second in the manifest.
+    for (sessions, checkpoints) in [(1000, false), (0, true), (0, false)] {
+        let events = executor.run(Job::Load).unwrap();
+        assert!(matches!(&events[..], [Event::Loaded(it)] if it.slot.0 == applied as u64));
+        log.churn(100);
+        let (reply_to, principal) = (reply_to(0), Principal(0));
+        for _ in 0..sessions {
+            log.broadcast(&Broadcast::OpenSession { reply_to, responder: HUB, principal });
+        }
+        log.churn(100);
+        let slots = (1..).map(Slot).zip(log.values.clone()).skip(applied).collect();
+        applied = log.values.len();
+        let events = executor.run(Job::Run(Arc::new(Round { slots, ..Round::default() }))).unwrap();
+        let [Event::Ran(outcome)] = &events[..] else { panic!("the round did not run") };
+        assert_eq!(outcome.state_hashes.last().unwrap(), log.state_hashes.last().unwrap());
+        executor.save().unwrap();
+        while checkpoints && executor.checkpoint().unwrap() {}
+    }
 }

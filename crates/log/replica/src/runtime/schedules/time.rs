@@ -34,7 +34,9 @@ impl Add<Duration> for Instant {
 }
 
 pub(crate) mod thread {
-    pub(crate) use shuttle::thread::{Builder, JoinHandle, scope, yield_now};
+    pub(crate) use shuttle::thread::{
+        Builder, JoinHandle, Scope, ScopedJoinHandle, scope, yield_now,
+    };
 
     use super::{Duration, Instant};
 
@@ -50,7 +52,7 @@ pub(crate) mod mpsc {
     use std::ops::Deref;
 
     use shuttle::sync::mpsc::{self, TryRecvError};
-    pub(crate) use shuttle::sync::mpsc::{RecvTimeoutError, Sender, sync_channel};
+    pub(crate) use shuttle::sync::mpsc::{RecvTimeoutError, Sender, SyncSender, sync_channel};
 
     use super::{Duration, Instant, thread};
 

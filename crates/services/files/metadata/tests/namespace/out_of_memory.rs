@@ -264,6 +264,6 @@ fn from_format_5_a_compound_write_that_lacks_both_gives_the_quotas_error() {
             service.at.growth = Growth::Stopped;
             assert_eq!(ops.map(|op| service.run(op).err()), [Some(error); 3], "{format:?}");
         }
-        assert_eq!(service.used("/v/q"), (1, 0));
+        assert_eq!(service.used("/v/q"), (1, 10));
     }
 }
