@@ -1,9 +1,13 @@
 # collection-stops-other-volumes
 
-**Found by** an independent test of the fix of [dead-files-overfill-a-shard](dead-files-overfill-a-shard.md), which caused it.
+**Found by** an independent test of the fixes. The fix of [dead-files-overfill-a-shard](dead-files-overfill-a-shard.md) caused it.
 
 **How it showed.** A volume with two thirds of the limit turned collection on, and a volume of 3% got `no_space`. An upgrade did the same.
 
-**Cause.** `Usage::reserve` counts a reservation up to the whole limit, which lets only volumes of under 4 MiB grow.
+**Cause.** A reservation counted up to the whole limit, which left only volumes of under 4 MiB to grow.
 
-**Open.** We kept the first fix, since an overfull shard is worse. A cap at 16/17 of the limit would stop no volume of under 94%, and so would reserve nothing. One at 255/256 would stop only volumes of over a sixteenth, and is still to be tested. The fault case of this name shows it.
+**Fix.** It leaves 1/256 of the limit, so it stops only volumes of over a sixteenth. Leaving a seventeenth would stop none under 94%, and so would reserve nothing.
+
+**Test.** The fault case of this name, and `a_reservation_beyond_the_limit_stops_its_account_and_no_small_one`, whose small volume now has 5%.
+
+**Cost.** Several small volumes can together take room that was reserved.
