@@ -37,8 +37,8 @@ It found no test that hides a loss of data.
 | `rolled-back-records-repeat-tokens` | It had been closed on a test whose restores share a machine | It is open again for new machines, with its former test |
 | The planted bug `trim-on-a-replica-and-its-successor` | It disabled another clause than its name says | It is aimed again, and the other edit has its own name. Neither has been run since |
 | The simulator's oracle of healing, `of_grid` | In two zones it lets a column of x, x, z grow again as x, x, x | It now excuses only the zone of the unseated acceptor |
-| The generator and the model of the namespace | They stop collection only by force, so no model judges an unforced stop that races with deletes | **To do:** assert that one which succeeds leaves no file owed |
-| `check_knows_of_trash` | It allows a stale flag in every test | **To do:** allow that only after an upgrade or an uneven restore |
+| The generator and the model of the namespace | They stop collection only by force, so no model judges an unforced stop that races with deletes | The namespace's own tests, the random ones too, assert that one which succeeds leaves no file owed |
+| `check_knows_of_trash` | It allows a stale flag in every test | The namespace's own tests allow that only after an upgrade, by `check_exact_trash_flags`. The simulator still allows it |
 | The healer's test of a successor that dies | It covers only the last spare. A fault that ends every successor now uses up a spare every five minutes | [The attempts are bounded](bugs/dying-successors-use-up-the-spares.md), with a test. The planted bug `healer-drops-a-dead-successor` says what it now does |
 | The Go test of collectors | No test shows that only an administrator may force a stop, though the code demands it | It now demands that a collector's forced stop is denied |
 

@@ -5,7 +5,7 @@ use gridlog_check::history::{self, Gap, Gaps, Record, Reply};
 use gridlog_check::judge::{Violation, judge};
 use gridlog_check::model::{Circumstances, Namespace};
 use gridlog_metadata::api::{Answer, Attributes, Entry, Error, Kind, Lease, Op, Outcome};
-use gridlog_protocol::{ClientId, Seq};
+use gridlog_protocol::{ClientId, LogFormat, Seq};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -54,7 +54,16 @@ impl Story {
 
 fn record([invoked_us, returned_us]: [u64; 2], op: Op<'_>, reply: Reply) -> Record {
     let (group, op) = ("g-".into(), op.into());
-    Record { group, caller: 0, invoked_us, returned_us, op, identity: None, reply }
+    Record {
+        group,
+        caller: 0,
+        invoked_us,
+        returned_us,
+        op,
+        identity: None,
+        reply,
+        format: Some(LogFormat::LATEST),
+    }
 }
 
 fn mkdir(path: &str) -> Op<'_> {
@@ -374,4 +383,22 @@ fn a_history_survives_its_file() {
     let path = folder.path().join("history.jsonl");
     history::save(&path, &records).unwrap();
     assert_eq!(history::load(&path).unwrap(), records);
+}
+
+#[test]
+fn a_delete_ignores_leases_only_while_the_log_may_be_in_format_4() {
+    let delete = Op::RemoveAll { path: "/g-u", guard: Default::default(), is_permanent: false };
+    let passes = |format, outcomes: &[Outcome]| {
+        let mut story = Story::new().answer([6, 7], acquire(1000), Ok(Answer::Leased { token: 4 }));
+        for (outcome, ms) in outcomes.iter().zip([8, 10]) {
+            story = story.answer([ms, ms + 1], delete, outcome.clone());
+        }
+        story.0.iter_mut().for_each(|record| record.format = format);
+        story.passes()
+    };
+    for format in [None, Some(LogFormat::V4)] {
+        assert!(passes(format, &[DONE]) && passes(format, &[Err(Error::LeaseHeld)]));
+        assert!(!passes(format, &[Err(Error::LeaseHeld), DONE]), "the format has fallen");
+    }
+    assert!(!passes(Some(LogFormat::V5), &[DONE]));
 }

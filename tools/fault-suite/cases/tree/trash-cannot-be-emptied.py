@@ -23,10 +23,10 @@ def scenario():
             client.must("rename", **{"from": source, "to": "/attic/old"})
             client.must("delete", path="/attic/old", recursive=True)
         first = client.must("trash_list", path="/attic")["entries"][0]["id"]
+        client.must("undelete", id=first, to="/attic/back")
+        client.must("trash_set", path="/attic", keep_s=86400)
         for _ in range(3):
             answers = {
-                "undelete": client("undelete", id=first, to="/attic/back"),
-                "a lower term": client("trash_set", path="/attic", keep_s=60),
                 "collect_set": client("collect_set", path="/attic", on=False),
                 "emptying": client("trash_set", path="/attic", keep_s=0),
                 "deleting the volume": client("delete", path="/attic", recursive=True, permanent=True),

@@ -80,7 +80,16 @@ impl Recording {
                 let (returned_us, is_answered) = (now_us(), matches!(reply, Reply::Answered(_)));
                 let identity = named.map(|it| (ClientId(it.client), Seq(it.seq)));
                 let (group, op) = (group.clone(), op.clone());
-                let record = Record { group, caller, invoked_us, returned_us, op, identity, reply };
+                let record = Record {
+                    format: Some(gridlog_protocol::LogFormat::LATEST),
+                    group,
+                    caller,
+                    invoked_us,
+                    returned_us,
+                    op,
+                    identity,
+                    reply,
+                };
                 self.book.lock().unwrap().enter(record);
                 answers += if named.is_some() { u32::from(is_answered) } else { 2 };
                 if !is_answered {

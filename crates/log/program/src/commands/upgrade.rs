@@ -3,7 +3,7 @@ use gridlog_log_client::admin::{NodeReport, Survey};
 use gridlog_protocol::{LogFormat, Membership};
 use tokio::time::{Instant, sleep};
 
-use crate::common::{ConfigPath, block_on, say};
+use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::machines::Machines;
 use crate::operator::{Operator, POLL, Patience, SETTLING};
 use crate::table::some_of;
@@ -45,7 +45,7 @@ pub fn run(
         if let Some(step) = after_upgrade
             && let Err(error) = step(operator.cluster.clone()).await
         {
-            say!("warning: {error:#}; give this command again")?;
+            eprintln!("warning: {error:#}; give this command again");
         }
         Ok(())
     })

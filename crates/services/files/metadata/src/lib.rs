@@ -21,5 +21,5 @@ mod tree;
 pub use access::{permits, permits_in_format_5, stays_within};
 pub use batch::{ImportBatch, ImportItem, NewEntry};
 pub use change::{Aftermath, Change, Written, decode_change, paths_of_change, scope_of};
-pub use namespace::{Namespace, check_invariants};
+pub use namespace::{Namespace, check_exact_trash_flags, check_invariants};
 pub use path::Path;

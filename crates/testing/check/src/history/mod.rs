@@ -9,7 +9,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use gridlog_metadata::api::Outcome;
-use gridlog_protocol::{ClientId, Seq};
+use gridlog_protocol::{ClientId, LogFormat, Seq};
 use serde::{Deserialize, Serialize};
 
 pub use gaps::{Gap, Gaps};
@@ -32,6 +32,9 @@ pub struct Record {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub identity: Option<(ClientId, Seq)>,
     pub reply: Reply,
+    /// The log had at least this format before the request was sent. Release 0.2 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format: Option<LogFormat>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use gridlog_metadata::api::{
     Answer, Attributes, LeaseAction, MAX_PATH_BYTES, Op, Outcome, StepAnswer,
 };
+use gridlog_protocol::LogFormat;
 
 use super::Violation;
 use crate::history::{OwnedOp, Record, Reply};
@@ -28,6 +29,8 @@ pub struct Command {
     /// Stands for the identifier or token that the command was given, if no answer shows it. Each
     /// command has its own, so that the leases of two commands can end at different times.
     pub unseen: u64,
+    /// Whether it may have run before the log had format 5.
+    pub may_be_format_4: bool,
 }
 
 /// Drops the attempts that can have had no effect, and joins those made under one identity.
@@ -49,6 +52,7 @@ pub fn merge(records: &[&Record]) -> Result<Vec<Command>, Violation> {
             outcome,
             unclaimed: unclaimed.clone(),
             unseen,
+            may_be_format_4: record.format < Some(LogFormat::V5),
         };
         let Some(identity) = record.identity else {
             commands.push(attempt);
@@ -56,6 +60,7 @@ pub fn merge(records: &[&Record]) -> Result<Vec<Command>, Violation> {
         };
         let command = named.entry(identity).or_insert_with(|| attempt.clone());
         command.invoked_us = command.invoked_us.min(attempt.invoked_us);
+        command.may_be_format_4 |= attempt.may_be_format_4;
         command.returned_us = command.returned_us.min(attempt.returned_us);
         if let Some(outcome) = attempt.outcome
             && *command.outcome.get_or_insert_with(|| outcome.clone()) != outcome

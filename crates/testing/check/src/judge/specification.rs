@@ -3,6 +3,7 @@
 //! A client cannot see log time, and may not have learned what a write did. So the state is the
 //! set of all worlds that fit the answers so far. In each, log time stands still, and a lease
 //! ends by choice: at any moment after its holder could have stopped counting on it, or never.
+//! So does log format 4, until a client knows that it has ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,16 +31,33 @@ impl porcupine_rs::Model for Specification {
     type Metadata = ();
 
     fn init() -> Self::State {
-        Arc::new([World::default()].into())
+        Arc::new([World { namespace: Namespace::in_format_4(), ..World::default() }].into())
     }
 
     fn step(worlds: &Self::State, command: &Command) -> (bool, Self::State) {
-        let next: BTreeSet<World> = worlds.iter().flat_map(|world| world.after(command)).collect();
+        let mut next = BTreeSet::new();
+        if command.may_be_format_4 {
+            let old = worlds.iter().filter(|world| world.namespace.is_format_4());
+            next.extend(old.flat_map(|world| world.after(command)));
+        }
+        // A world in format 4 can still be upgraded later, and so stands for its upgraded twin too.
+        let twins = BTreeSet::from_iter(next.iter().map(World::upgraded));
+        let upgraded = worlds.iter().flat_map(|world| match world.namespace.is_format_4() {
+            true => world.upgraded().after(command),
+            false => world.after(command),
+        });
+        next.extend(upgraded.filter(|world| !twins.contains(world)));
         (!next.is_empty(), Arc::new(next))
     }
 }
 
 impl World {
+    fn upgraded(&self) -> World {
+        let mut world = self.clone();
+        world.namespace.upgrade();
+        world
+    }
+
     /// The worlds that this one can become through `command`.
     fn after(&self, command: &Command) -> Vec<World> {
         let mut tokens = self.namespace.leases_seen_by(command.op.get());

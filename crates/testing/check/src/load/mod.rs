@@ -191,6 +191,7 @@ impl Tape {
         op: &OwnedOp,
         identity: Option<Identity>,
     ) -> Reply {
+        let format = namespace.client().format();
         let invoked_us = self.now_us();
         let result = namespace.execute_as(identity, op.get()).await;
         let returned_us = self.now_us();
@@ -201,8 +202,16 @@ impl Tape {
         };
         let (group, op) = (group.to_owned(), op.clone());
         let identity = identity.map(|identity| (identity.client, identity.seq));
-        let record =
-            Record { group, caller, invoked_us, returned_us, op, identity, reply: reply.clone() };
+        let record = Record {
+            group,
+            caller,
+            invoked_us,
+            returned_us,
+            op,
+            identity,
+            reply: reply.clone(),
+            format,
+        };
         self.records.lock().unwrap().push(record);
         reply
     }

@@ -138,12 +138,13 @@ impl Namespace {
         let node = self.node(path)?;
         refuse_if(self.is_collecting_volume(path), Error::NotEmpty)?;
         let loses_trash = is_volume(path) && self.trashes.contains_key(volume(path));
-        refuse_if(loses_trash && !is_permanent, Error::NotEmpty)?;
+        let is_guarded = !self.is_format_4 || self.below(path).next().is_some();
+        refuse_if(loses_trash && !is_permanent && is_guarded, Error::NotEmpty)?;
         check_identity(Some(node), guard)?;
         node.check_token(guard.token, at)?;
         let is_ended = ended.matcher();
         let stays = |(leased, token)| is_below(leased, path) && !is_ended(token);
-        refuse_if(self.leases(at.log_ms).any(stays), Error::LeaseHeld)?;
+        refuse_if(!self.is_format_4 && self.leases(at.log_ms).any(stays), Error::LeaseHeld)?;
         if is_permanent && !is_volume(path) {
             self.detach(path);
         }
@@ -178,7 +179,7 @@ impl Namespace {
         Circumstances { log_ms, wall_ms, .. }: Circumstances,
     ) {
         let mut subtree = self.detach(path);
-        subtree.iter_mut().for_each(|(_, node)| node.lease = None);
+        self.end_leases_in(&mut subtree);
         if is_volume(path) {
             self.trashes.remove(volume(path));
         }
@@ -186,6 +187,12 @@ impl Namespace {
         {
             trash.by_id.insert(top.id, Trashed { path: path.into(), log_ms, wall_ms, subtree });
         }
+    }
+
+    /// Format 4 ended only the lease of the entry itself.
+    fn end_leases_in(&self, subtree: &mut Subtree) {
+        let ended = subtree.iter_mut().filter(|(rest, _)| !self.is_format_4 || rest.is_empty());
+        ended.for_each(|(_, node)| node.lease = None);
     }
 
     pub(super) fn set_trash(&mut self, path: &str, keep_s: u64, at: Circumstances) -> Outcome {
@@ -199,8 +206,9 @@ impl Namespace {
     pub(super) fn undelete(&mut self, to: &str, id: u64, at: Circumstances) -> Outcome {
         let trash = self.trashes.get_mut(volume(to)).ok_or(Error::NotFound)?;
         refuse_if(trash.kept(at.log_ms).all(|(&kept, _)| kept != id), Error::NotFound)?;
-        let subtree = trash.by_id.remove(&id).expect("it is kept").subtree;
+        let mut subtree = trash.by_id.remove(&id).expect("it is kept").subtree;
         refuse_if(self.lookup(to)?.is_some(), Error::Exists)?;
+        self.end_leases_in(&mut subtree);
         self.attach(to, subtree);
         Ok(Answer::Changed { version: self.nodes[to].version })
     }
@@ -238,7 +246,9 @@ impl Namespace {
     }
 
     pub(super) fn is_volume_with_trashed(&self, path: &str, log_ms: u64) -> bool {
-        is_volume(path) && self.trashed(log_ms).any(|(name, _)| name == volume(path))
+        !self.is_format_4
+            && is_volume(path)
+            && self.trashed(log_ms).any(|(name, _)| name == volume(path))
     }
 
     pub(super) fn is_collecting_volume(&self, path: &str) -> bool {

@@ -47,6 +47,8 @@ pub struct Namespace {
     trashes: BTreeMap<String, compound::Trash>,
     /// By the name of the volume, for those that collect. [`Deaths`] knows what they must report.
     collecting: BTreeMap<String, Collection>,
+    /// Whether deletes have the rules of release 0.2, which guarded neither leases below them nor a trash.
+    is_format_4: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,11 +85,24 @@ impl Default for Namespace {
             nodes: [("/".into(), root)].into(),
             trashes: BTreeMap::new(),
             collecting: BTreeMap::new(),
+            is_format_4: false,
         }
     }
 }
 
 impl Namespace {
+    pub fn in_format_4() -> Namespace {
+        Namespace { is_format_4: true, ..Namespace::default() }
+    }
+
+    pub fn is_format_4(&self) -> bool {
+        self.is_format_4
+    }
+
+    pub fn upgrade(&mut self) {
+        self.is_format_4 = false;
+    }
+
     /// Runs any operation but an import, which it calls invalid. It does not know which compound
     /// writes need free memory.
     pub fn execute(&mut self, op: Op<'_>, at: Circumstances) -> Outcome {

@@ -48,6 +48,18 @@ pub fn check_invariants<'a>(partitions: impl IntoIterator<Item = &'a Namespace>)
     Ok(())
 }
 
+/// Checks that no partition assumes a trash that the home lacks. That holds unless the log has been upgraded.
+pub fn check_exact_trash_flags<'a>(partitions: impl IntoIterator<Item = &'a Namespace>) -> Checked {
+    let all: Partitions<'_> = partitions.into_iter().map(|it| (it.partition, it)).collect();
+    for (id, partition) in &all {
+        for volume in &partition.disposal.with_trash {
+            let is_kept = all.get(&partition_of(volume)).is_some_and(|it| it.keeps_trash(volume));
+            require!(is_kept, "partition {id} assumes a trash for {volume}");
+        }
+    }
+    Ok(())
+}
+
 fn check_catalogue(all: &Partitions<'_>) -> Checked {
     let (mut copies, mut volumes) = (BTreeMap::new(), BTreeMap::new());
     for (&id, partition) in all {

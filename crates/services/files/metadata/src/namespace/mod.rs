@@ -72,7 +72,7 @@ use self::command::{Command, Refusal, is_compound};
 use self::departures::Departures;
 use self::header::OperationHeader;
 use self::import::Import;
-pub use self::invariants::check_invariants;
+pub use self::invariants::{check_exact_trash_flags, check_invariants};
 use self::last_write::LastWrite;
 use self::quota::{Counts, Pending};
 use self::rename::Rename;

@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use gridlog_machine::parts::{Costs, Transactions};
 use gridlog_machine::{
-    Actions, Growth, Locks, MAX_VOTE_BYTES, Moment, PartitionId, Position, Tally, Transaction,
-    Vote, Voting, codec,
+    Actions, Growth, Locks, LogFormat, MAX_VOTE_BYTES, Moment, PartitionId, Position, Tally,
+    Transaction, Vote, Voting, codec,
 };
-use gridlog_metadata::api::{Op, Reply};
-use gridlog_metadata::{Namespace, check_invariants};
+use gridlog_metadata::api::{Answer, Op, Reply, decode_command};
+use gridlog_metadata::{Namespace, check_exact_trash_flags, check_invariants};
 
 use crate::checkpoints::round_trip;
 use crate::service::{Service, decode_exactly};
@@ -31,6 +31,7 @@ pub struct Log {
     pub out_of_memory: Vec<PartitionId>,
     /// Whether, after every record, to check the invariants and restore all from checkpoints.
     pub is_checked: bool,
+    has_had_format_4: bool,
 }
 
 #[derive(Clone)]
@@ -205,7 +206,11 @@ impl Service {
 
     pub fn end_record(&mut self) {
         assert_eq!(gridlog_machine::alteration::take(), None, "every replica would reload");
+        self.log.has_had_format_4 |= self.at.format < LogFormat::V5;
         if self.log.is_checked {
+            if !self.log.has_had_format_4 {
+                check_exact_trash_flags(self.partitions.values()).unwrap();
+            }
             check_invariants(self.partitions.values()).unwrap();
             self.partitions = round_trip(self).partitions;
         }
@@ -244,6 +249,12 @@ impl Service {
     fn commit(&mut self, transaction: Position, now: Position) {
         let undecided = self.log.undecided[&transaction].clone();
         let mut results = Vec::new();
+        let would_leak = match decode_command(&undecided.command) {
+            Ok((Op::CollectSet { path, collection: None }, _)) => {
+                self.at.format >= LogFormat::V5 && self.clone().owes_files(path)
+            }
+            _ => false,
+        };
         // A summary must only save work, so every other participant goes without it.
         let summary = Namespace::summarize(&undecided.view(transaction));
         for (&id, summary) in undecided.participants.iter().zip([&summary[..], &[]].iter().cycle())
@@ -257,6 +268,7 @@ impl Service {
         }
         results.dedup();
         assert_eq!(results.len(), 1, "the participants disagree: {results:?}");
+        assert!(!would_leak || results[0] != Reply::Ok(Answer::Done), "dead files were dropped");
         self.log.undecided.remove(&transaction);
         self.log.replies.insert(transaction, results.remove(0));
     }

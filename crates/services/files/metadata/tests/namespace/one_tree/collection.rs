@@ -33,6 +33,21 @@ impl Service {
         }
     }
 
+    /// Whether a collector of the volume would be told of a file once the reaper is done, or its trash has any entry.
+    pub fn owes_files(mut self, path: &str) -> bool {
+        self.deliver_all();
+        let list = |after| Op::CollectList { path, after, min_age_s: 0, limit: None };
+        let trash = self.run(Op::TrashList { path, after: None, limit: None });
+        let collects = !matches!(self.send_to(partition_of(path), list(None)), Reply::Err(_));
+        let has_dead_files =
+            Vec::from_iter(self.partitions.keys().copied()).into_iter().any(|id| {
+                let reply = self.send_to(id, list(Some(Receipt::start_of(id))));
+                matches!(reply, Reply::Ok(Answer::Dead(page)) if !page.entries.is_empty())
+            });
+        has_dead_files
+            || collects && matches!(trash, Ok(Answer::Trash(page)) if !page.entries.is_empty())
+    }
+
     fn one_after(&mut self, after: Option<Receipt>) -> DeadPage {
         match self.send_to(A, Op::CollectList { path: "/v", after, min_age_s: 0, limit: Some(1) }) {
             Reply::Ok(Answer::Dead(page)) => page,

@@ -2,7 +2,7 @@
 
 use gridlog_machine::Position;
 use gridlog_metadata::api::MAX_EXTRA_ROUTE_BYTES;
-use gridlog_metadata::{ImportBatch, NewEntry, check_invariants};
+use gridlog_metadata::{ImportBatch, NewEntry, check_exact_trash_flags, check_invariants};
 use rand::prelude::*;
 
 use super::comparison::{change_layout, layout_change};
@@ -121,7 +121,10 @@ fn round(seed: u64, chooser: &mut Chooser, service: &mut Service, steps: usize, 
     let mut undecided = Vec::new();
     for _ in 0..steps {
         step(chooser, service, &mut undecided);
-        check_invariants(service.partitions.values()).unwrap_or_else(|why| panic!("{seed}: {why}"));
+        let all = service.partitions.values();
+        check_invariants(all.clone())
+            .and(check_exact_trash_flags(all))
+            .unwrap_or_else(|why| panic!("{seed}: {why}"));
     }
     undecided.into_iter().for_each(|transaction| drop(service.finish(transaction)));
     service.assert_idle();
