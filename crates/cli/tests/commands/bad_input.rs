@@ -20,6 +20,7 @@ fn bad_flags_are_explained_and_leave_no_files() {
     shell.fail("pipe --timeout 0", "above zero");
     shell.fail("stat acme", "a path is");
     shell.fail("create /a/b --mode 9", "octal");
+    shell.fail("create /a/b --mode +111", "octal");
     shell.fail("member add cook", "not a role");
     shell.fail("init --hosts nowhere", "cannot read nowhere");
     assert_eq!(shell.path("gridlog-data").read_dir().into_iter().flatten().count(), 0);

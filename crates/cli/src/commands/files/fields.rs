@@ -9,7 +9,7 @@ use gridlog_metadata::api::{Fields, Guard, MAX_DATA_BYTES, Xattrs};
 #[derive(clap::Args)]
 pub struct AttributeArgs {
     /// Permission bits, in octal. They are stored, not enforced
-    #[arg(long, value_parser = |text: &str| u32::from_str_radix(text, 8).map_err(|_| "give it in octal, such as 644"))]
+    #[arg(long, value_parser = mode)]
     mode: Option<u32>,
     /// The owner's number
     #[arg(long)]
@@ -115,4 +115,10 @@ fn read_data(path: &str) -> std::io::Result<Box<[u8]>> {
     let mut data = Vec::new();
     File::open(path)?.take(MAX_DATA_BYTES as u64 + 1).read_to_end(&mut data)?;
     Ok(data.into())
+}
+
+/// To chmod, a leading `+` adds bits. Here it would replace them all, so it is refused.
+fn mode(text: &str) -> Result<u32, &'static str> {
+    let mode = u32::from_str_radix(text, 8).ok().filter(|_| !text.starts_with('+'));
+    mode.ok_or("give the whole mode in octal, such as 644")
 }
