@@ -77,12 +77,47 @@ pub async fn replace(
     operator.check_redundancy(&membership, &outcome)?;
     add_on(operator, &new, twins, config).await?;
     let with_twins = operator.membership().await?;
-    for node in nodes {
+    for &node in &nodes {
         operator
             .wait_for(with_twins.id_of(&twin_name(&membership, node)).context(Stale::NodeRemoved)?)
             .await?;
     }
-    hand_over(operator, old, &operator.survey().await?.0, |_| false).await
+    let (survey, _) = operator.survey().await?;
+    let (left, gone): (Vec<NodeId>, _) =
+        nodes.iter().partition(|it| survey.membership.nodes.contains_key(it));
+    if !left.is_empty() {
+        hand_over(operator, old, &survey, |_| false).await?;
+    }
+    for node in gone {
+        remove_stand_in(operator, node, &membership).await?;
+    }
+    Ok(())
+}
+
+/// The healer may have rebuilt the node `old` of the membership `before`, and removed it, while its twin had
+/// yet to start. The twin then takes the place of that spare, or the shard would keep a replica too many.
+async fn remove_stand_in(
+    operator: &Operator,
+    old: NodeId,
+    before: &Membership,
+) -> anyhow::Result<()> {
+    let Some(shard) = before.nodes[&old].shard else { return Ok(()) };
+    let now = operator.membership().await?;
+    let was_spare = |it: &NodeId| {
+        before.nodes.get(it).is_some_and(Member::is_blank)
+            || before.healing.successors.get(&old) == Some(it)
+    };
+    let spares = Vec::from_iter(now.replicas_of(shard).filter(was_spare));
+    let gone = before.replicas_of(shard).filter(|it| !now.nodes.contains_key(it));
+    // If other replicas have been lost too, nothing shows which one a spare stands in for.
+    let (&[spare], 1) = (&spares[..], gone.count()) else { return Ok(()) };
+    if now.replacements().all(|(_, new)| new != spare) {
+        let twin = now.id_of(&twin_name(before, old)).context(Stale::NodeRemoved)?;
+        operator.wait_for_successor(twin).await?;
+        operator.change(|next| apply(&Repair::Remove(spare), next)).await?;
+        operator.explain_removal(now.name_of(spare));
+    }
+    Ok(())
 }
 
 /// Moves to `new` the twins that an earlier attempt has put on another machine, which does not run them.
@@ -158,9 +193,11 @@ async fn hand_over(
         remove(&leaving, &mut outcome)?;
         let repairs = plan_handover(&outcome, node, is_usable)?;
         repairs.iter().for_each(|repair| repair.apply(&mut outcome));
-        let successor = successors_of(&outcome, node).first().copied();
-        remove(&[node], &mut outcome)?;
-        leaving.push(node);
+        let mut successors = successors_of(&outcome, node).into_iter();
+        let successor = successors.next();
+        // A twin makes the healer's successor needless.
+        leaving.extend(successors.filter(|it| !nodes.contains(it)).chain([node]));
+        remove(&leaving, &mut outcome)?;
         steps.push((leaving, repairs, successor));
     }
     outcome.check()?;
