@@ -50,7 +50,7 @@ Two more reviews read those after `8d517226`, without running them. The second r
 | --- | --- | --- |
 | `python-watches-stall-their-client` | Its load had been halved | It has 3,000 watches again, and is open. A variant of 1,500 must pass |
 | The oracle of acceptors | It let any vote be retracted or lowered | Only a vote of an earlier run may be, before this run acts as a voter. A chosen vote that is wrongly retracted shows only once the acceptor votes again |
-| The oracle of changes | It accepted any flags, and any `unseated` | It judges new flags, and `unseated` while nodes and columns stay. **To do:** a flag that ends early, and `unseated` in other changes |
+| The oracle of changes | It accepted any flags, and any `unseated` | It judges each flag that begins or ends, and each change of `unseated` in a grid that keeps its width |
 | The simulator's slow proxies | They no longer stalled in step | They do again |
 | `sidecar-frame-stops-a-node` | Servers probably dropped its frames early, for want of an introduction | It runs with and without one. It does not check that the introduction is accepted |
 | `starved-machines-stop-the-peak` | It had been closed on a simulation that was eased after it failed | The bug is open again |

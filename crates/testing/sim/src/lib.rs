@@ -62,7 +62,7 @@ pub use rolling::simulate_rolling_upgrade;
 pub use service::{
     Conditions, Growth, Size, Summary, measure_growth, measure_heaps, simulate_absent_replica,
     simulate_catching_up, simulate_collapse, simulate_drill, simulate_service, simulate_starvation,
-    simulate_starved_leader,
+    simulate_starved_leader, simulate_starved_leader_in_overload,
 };
 pub use stutter::{Stutter, simulate_stutter};
 pub use tree::simulate_tree;

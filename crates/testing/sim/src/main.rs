@@ -11,7 +11,7 @@ use gridlog_sim::{
     simulate_large, simulate_large_healing, simulate_large_lasting, simulate_large_outage,
     simulate_lasting, simulate_outage, simulate_replacements, simulate_rolling_upgrade,
     simulate_service, simulate_small_disks, simulate_starvation, simulate_starved_leader,
-    simulate_stop, simulate_tree, simulate_upgrade,
+    simulate_starved_leader_in_overload, simulate_stop, simulate_tree, simulate_upgrade,
 };
 
 #[global_allocator]
@@ -78,6 +78,9 @@ struct Args {
     /// With --starved, starve only the leader
     #[arg(long, requires = "starved")]
     leader: bool,
+    /// With --leader, overload the cluster, and require only that the leader hands over
+    #[arg(long, requires = "leader")]
+    overload: bool,
     /// Replay this seed alone
     #[arg(long, conflicts_with_all = ["seeds", "from", "threads"])]
     seed: Option<u64>,
@@ -110,6 +113,9 @@ impl Args {
             (true, _) => (simulate_tree, "--tree "),
             (_, true) if self.collapse => (simulate_collapse, "--service --collapse "),
             (_, true) if self.catching_up => (simulate_catching_up, "--service --catching-up "),
+            (_, true) if self.overload => {
+                (simulate_starved_leader_in_overload, "--service --starved --leader --overload ")
+            }
             (_, true) if self.leader => (simulate_starved_leader, "--service --starved --leader "),
             (_, true) if self.starved => (simulate_starvation, "--service --starved "),
             (_, true) => (simulate_service, "--service "),

@@ -516,6 +516,9 @@ impl Process {
                 disk.audit.on_send(envelope, &mut env.oracle.log)?;
                 disk.replica_audit.on_send(message);
                 let oracle = env.oracle_of(envelope.log);
+                if let Message::Leader(ToLeader::Checkpointed { .. }) = message {
+                    oracle.changes.on_report(self.me(), &oracle.log);
+                }
                 oracle.log.on_envelope(to, envelope)?;
                 oracle.payloads.on_send(self.me(), to, message, &oracle.log)
             }

@@ -38,7 +38,9 @@ pub use self::meter::{Resource, Summary};
 use self::oracles::Standard;
 use self::processors::Processors;
 use self::rough_network::RoughNetwork;
-pub use self::starvation::{Starvation, simulate_starvation, simulate_starved_leader};
+pub use self::starvation::{
+    Starvation, simulate_starvation, simulate_starved_leader, simulate_starved_leader_in_overload,
+};
 pub use self::traffic::operate;
 use self::trial::{SECOND, Trial};
 use crate::oracle::{Verdict, Violation, require};

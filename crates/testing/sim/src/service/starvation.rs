@@ -22,6 +22,7 @@ const STARVED_SIDECARS: usize = 2;
 const FRONTENDS_EACH: usize = 2;
 /// The share of the capacity that is offered. Two replicas of three can carry it.
 const LOAD: f64 = 0.6;
+const OVERLOAD: f64 = 1.3;
 const LONGEST_P99: Duration = Duration::from_millis(300);
 
 /// A node runs only for the last `percent` of each `period`.
@@ -53,23 +54,44 @@ pub fn simulate_starved_leader(seed: u64, trace: bool) -> Result<Run, Violation>
     judge(choose, SECOND * 8, with_sidecars(seed, trace)?)
 }
 
-fn judge(
+/// The leader is starved while the cluster is overloaded, and must hand over all the same.
+pub fn simulate_starved_leader_in_overload(seed: u64, trace: bool) -> Result<Run, Violation> {
+    let mut trial = with_sidecars(seed, trace)?;
+    let choose = |trial: &mut Trial| vec![trial.world.env.oracle.log.ballot.leader];
+    let starvation = starve(choose, OVERLOAD, &mut trial)?;
+    trial.run(SECOND * 10)?;
+    let leader = trial.world.env.oracle.log.ballot.leader;
+    let has_handed_over = !trial.service().starved.contains_key(&leader);
+    require!(Liveness, has_handed_over, "the leader stays, with {starvation:?}");
+    Ok(trial.finish("starvation_judged"))
+}
+
+fn starve(
     choose: fn(&mut Trial) -> Vec<NodeId>,
-    grace: Duration,
-    mut trial: Trial,
-) -> Result<Run, Violation> {
+    load: f64,
+    trial: &mut Trial,
+) -> Result<Starvation, Violation> {
     trial.measure_capacity()?;
     let each = trial.capacity.iter().sum::<f64>() / (SIDECARS * FRONTENDS_EACH) as f64;
     trial.capacity.fill(each);
-    trial.offer(0, LOAD);
+    trial.offer(0, load);
     trial.run(SECOND)?;
 
-    let victims = choose(&mut trial);
+    let victims = choose(trial);
     let percent = pick(&mut trial.rng, [10, 20, 36]);
     let period = Duration::from_millis(pick(&mut trial.rng, [20, 50, 100, 200, 400]));
     let starvation = Starvation { period, percent, stagger: Duration::from_micros(61_803) };
     trial.trace(format!("{victims:?} get {starvation:?}"));
     trial.service().starved = victims.into_iter().map(|node| (node, starvation)).collect();
+    Ok(starvation)
+}
+
+fn judge(
+    choose: fn(&mut Trial) -> Vec<NodeId>,
+    grace: Duration,
+    mut trial: Trial,
+) -> Result<Run, Violation> {
+    let starvation = starve(choose, LOAD, &mut trial)?;
     trial.run(grace)?;
     let span = trial.now()..trial.now() + SECOND * 6;
     let before = trial.world.total(Note::ElectionsWon);
