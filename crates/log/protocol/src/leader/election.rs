@@ -1,6 +1,7 @@
 //! Phase 1, in three steps: probe, prepare, survey.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
@@ -173,22 +174,22 @@ impl Probe {
         Some(if has_word { Standing::Restarted } else { *standing })
     }
 
-    /// An acceptor that has lately heard from another node's ballot, and that node.
-    pub fn rival(&self, cx: &Context) -> Option<(NodeId, NodeId)> {
+    /// An acceptor that has lately heard from another node's ballot, and that node. `grace` adds to "lately".
+    pub fn rival(&self, grace: Duration, cx: &Context) -> Option<(NodeId, NodeId)> {
         let heard = self.reports.iter().filter(|(_, Report { promised, last_heard, .. })| {
             promised.leader != cx.me
                 && promised.epoch == cx.membership.epoch
-                && last_heard.is_some_and(|ago| ago < leader_silence(promised.leader, cx))
+                && last_heard.is_some_and(|ago| ago < leader_silence(promised.leader, cx) + grace)
         });
         let latest = heard.min_by_key(|(_, report)| report.last_heard);
         latest.map(|(&acceptor, report)| (acceptor, report.promised.leader))
     }
 
     /// All the acceptors that have lately heard from `leader`.
-    pub fn hearers_of(&self, leader: NodeId, cx: &Context) -> Vec<NodeId> {
+    pub fn hearers_of(&self, leader: NodeId, grace: Duration, cx: &Context) -> Vec<NodeId> {
         let hears = |Report { promised, last_heard, .. }: &Report| {
             promised.leader == leader
-                && last_heard.is_some_and(|ago| ago < leader_silence(leader, cx))
+                && last_heard.is_some_and(|ago| ago < leader_silence(leader, cx) + grace)
         };
         self.reports.iter().filter(|(_, report)| hears(report)).map(|(&node, _)| node).collect()
     }

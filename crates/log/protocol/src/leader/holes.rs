@@ -65,7 +65,7 @@ impl SlowBallots {
 impl Leader {
     pub(super) fn look_for_holes(&mut self, cx: &mut Context) {
         let Some((_, given)) = self.term.as_ref().and_then(Term::oldest) else { return };
-        let (timeout, grace) = (self.timeout(cx), self.silence_grace(cx));
+        let (timeout, grace) = (self.timeout(cx), self.silence_grace(cx) + self.stall_grace(cx));
         let is_silence_excused = !grace.is_zero() && !self.proxies.is_link_down(given.proxy);
         let deadline = match self.proxies.delay(given.proxy, cx) {
             DOWN if !is_silence_excused && !self.proxies.is_down(cx) => given.at,
@@ -88,6 +88,10 @@ impl Leader {
         doublings.map_or(Duration::ZERO, |it| timeouts::silence_in_transit(cx).after(it))
     }
 
+    pub(super) fn stall_grace(&self, cx: &Context) -> Duration {
+        timeouts::stall_grace(self.disks, cx)
+    }
+
     /// Whether the log waits for a value that is crossing a link. No other leader would be quicker.
     pub(super) fn awaits_transit(&self, cx: &Context) -> bool {
         let oldest = self.term.as_ref().and_then(Term::oldest);
@@ -106,7 +110,7 @@ impl Leader {
         let is_fit = self.proxies.is_fit(given.proxy, cx);
         // Later slots may only have caught an earlier sync. But a full disk is not a slow one.
         let voting = Some(self.proxies.best(cx).1).filter(|&delay| delay < FULL_DISK_DELAY);
-        let mut wait = (timeout + voting.unwrap_or_default()) * 4;
+        let mut wait = (timeout + voting.unwrap_or_default().max(self.stall_grace(cx))) * 4;
         // A value that is still on a link is waiting for no disk.
         let is_on_link = self.awaits_transit(cx);
         if given.in_transit.is_some() && self.dispensable_holders(cx).is_some() {

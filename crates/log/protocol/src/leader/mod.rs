@@ -79,6 +79,8 @@ pub(crate) struct Leader {
     /// A read is waiting for this slot.
     wanted: Slot,
     proxies: Pool,
+    /// How long a vote waits for a write quorum's disks, by the last proxy that had one.
+    disks: Duration,
     reaches: Reaches,
     /// They are pinged only to know their distance.
     acceptors: Pool,
@@ -119,6 +121,7 @@ impl Leader {
             asks: BTreeMap::new(),
             wanted: Slot::default(),
             proxies: all_proxies(cx),
+            disks: Duration::ZERO,
             reaches: Reaches::default(),
             acceptors: all_acceptors(cx),
             active_proxies: ActiveProxies::default(),
@@ -156,6 +159,9 @@ impl Leader {
             ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit, disks } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
                 self.reaches.on_pong(from, sent, reach, &self.proxies, cx);
+                if backlog < FULL_DISK_DELAY {
+                    self.disks = disks;
+                }
                 if let Some((ballot, _)) = working_on.filter(|_| is_in_transit) {
                     self.slow_ballots.on_transit(ballot, cx);
                 }

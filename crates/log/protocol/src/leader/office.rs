@@ -156,7 +156,8 @@ impl Leader {
         let confirmed = oldest.filter(|(_, given)| given.confirmed > given.at);
         let active_at =
             confirmed.map_or(self.active_at, |(_, given)| given.confirmed.max(self.active_at));
-        cx.now.since(active_at) < self.timeout(cx) * 3 + self.silence_grace(cx)
+        cx.now.since(active_at)
+            < self.timeout(cx) * 3 + self.silence_grace(cx) + self.stall_grace(cx)
             || self.has_paused_log()
     }
 
@@ -232,7 +233,7 @@ impl Leader {
     /// A campaign that hears nothing for one timeout asks the acceptors why, for another. It goes on
     /// if it waits only for their disks or listings, since a new ballot would have to wait for those again.
     fn poll_campaign(&mut self, cx: &mut Context) {
-        let timeout = self.timeout(cx);
+        let (timeout, grace) = (self.timeout(cx), self.stall_grace(cx));
         let Some(Election::Campaigning(campaign)) = &mut self.election else { return };
         if campaign.poll(&self.disk_history, cx) {
             return self.take_office(cx);
@@ -243,7 +244,10 @@ impl Leader {
         }
         let mut inquiry = campaign.inquiry.take().unwrap_or_else(|| Probe::new(cx));
         let could_campaign = inquiry.poll(cx);
-        if !cx.due(inquiry.began + timeout) {
+        if !cx.due(inquiry.began + timeout)
+            || campaign.outlook(&inquiry, cx) == Outlook::Hopeless
+                && !cx.due(inquiry.began + timeout + grace)
+        {
             return campaign.inquiry = Some(inquiry);
         }
         let is_overdue = cx.now.since(campaign.survey.heard) >= timeouts::stalled_work(cx);
@@ -321,7 +325,7 @@ impl Leader {
         match motive {
             Motive::Rejoin(acceptor) if probe.standing(acceptor) == Some(Standing::Voter) => {}
             Motive::Invited => self.campaign(motive, probe, cx),
-            _ if probe.rival(cx).is_some() => {
+            _ if probe.rival(self.stall_grace(cx), cx).is_some() => {
                 self.step_down(timeouts::hold_off_for_rival(cx), cx);
                 self.ping_rival(&probe, cx);
             }
@@ -332,7 +336,7 @@ impl Leader {
             }
             Motive::Hole if is_turn_over => {
                 self.strikes += 1;
-                self.step_down(timeouts::hold_off_after_holes(cx), cx);
+                self.step_down(timeouts::hold_off_after_holes(cx) + self.stall_grace(cx), cx);
             }
             _ => self.campaign(motive, probe, cx),
         }

@@ -16,8 +16,8 @@ impl Leader {
     /// Only the acceptor knows which proxy the leader uses, so one ping goes through each. The acceptors
     /// take turns, since one may hear a proxy that it cannot send to.
     pub(super) fn ping_rival(&mut self, probe: &Probe, cx: &mut Context) {
-        let Some((_, rival)) = probe.rival(cx) else { return };
-        let hearers = probe.hearers_of(rival, cx);
+        let Some((_, rival)) = probe.rival(self.stall_grace(cx), cx) else { return };
+        let hearers = probe.hearers_of(rival, self.stall_grace(cx), cx);
         let next = hearers.into_iter().min_by_key(|&node| (node <= self.last_relay, node));
         let Some(acceptor) = next else { return };
         self.last_relay = acceptor;

@@ -51,6 +51,13 @@ pub(crate) fn silence_in_transit(cx: &Context) -> Backoff {
     Backoff { first: cx.patience() * 5, longest: cx.patience() * 20 }
 }
 
+/// How much longer than usual a leader or a proxy leader may be silent, if a vote waits so long for the
+/// `disks`. A new ballot takes at least twice that wait, and is begun anew at each silence. So on slow
+/// disks, stalls that are far shorter than an election would keep any from finishing.
+pub(crate) fn stall_grace(disks: Duration, cx: &Context) -> Duration {
+    (disks.min(super::longest_light_round(cx)) / 2).saturating_sub(cx.patience())
+}
+
 /// A proxy leader that lags the others gets slots after all, once it alone has asked for this long.
 /// One whose window is full asks again only after a round of `voting`, which may wait for two syncs.
 pub(crate) fn last_resort_wait(voting: Duration, cx: &Context) -> Duration {
