@@ -48,8 +48,8 @@ The model has one slot, so it takes every vote for unchecked, and assumes that a
 
 ## Cost
 
-A restarted acceptor copies again the slots above its disk's committed one, which trails by up to 256. If another program has used up its disk meanwhile and those exceed 3 MiB, it waits for a trim or for room.
-Skipping the check there would risk a wrong value. A late proposal waits for a round trip to the leader, and gets no vote from an acceptor that is cut from the leader.
+A restarted acceptor fetches again the slots above its disk's committed one, which trails by up to 256, and [stores those that differ](restarted-acceptor-copies-a-full-log-twice.md).
+A late proposal waits for a round trip to the leader, and gets no vote from an acceptor that is cut from the leader.
 If `Q` acceptors of a column find that they were reverted, the cluster now stops, where it went on without their later votes. Format 5 has three more messages and one more record.
 
 ## What remains

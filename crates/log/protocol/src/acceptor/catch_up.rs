@@ -6,14 +6,20 @@
 //! That fails if a leader's machine is reverted, and the acceptor beside it votes for what it then proposes.
 //! So an acceptor takes the voters' votes in place of its own *unchecked* ones. If there are enough voters
 //! that an empty disk could catch up from them alone, it also deletes those that they lack.
+//!
+//! After a copy that was cut short, the whole log may be unchecked, and the disk may have no room for it twice.
+//! So a copy is first compared with the acceptor's own vote of that ballot, and is stored only if they differ.
+
+use std::collections::BTreeMap;
 
 use super::ledger::Ledger;
 use super::space::Space;
-use crate::disk::{LOAD_LIMIT_BYTES, Record};
+use crate::disk::{DiskJob, LOAD_LIMIT_BYTES, Record};
 use crate::survey::{Download, Expect, ReadAhead, Sighting, Survey};
 use crate::timeouts::listing_silence;
 use crate::wire::message::{Found, Progress};
-use crate::{Ballot, Context, Incarnation, NodeId, Note, Role, Slot, Ticket, Time};
+use crate::wire::vote::Vote;
+use crate::{Ballot, Context, Effect, Incarnation, NodeId, Note, Role, Slot, Ticket, Time};
 
 /// One answer for each round trip is no faster than a busy column grows. But the holder's own votes wait
 /// behind these loads, so they are few, and each is meant to fill only half an answer.
@@ -37,6 +43,8 @@ pub(super) struct CatchUp {
     goal: Goal,
     stage: Stage,
     download: Download,
+    /// The copies that wait to be compared, by the ticket of the load of this disk's own votes.
+    comparing: BTreeMap<Ticket, Vec<Vote>>,
     /// The average size of the votes in the latest answer.
     vote_bytes: Option<usize>,
     /// How many attempts in a row have failed before this one.
@@ -49,6 +57,8 @@ enum Stage {
     Surveying(Survey),
     Downloading,
     Syncing(Option<Ticket>),
+    /// Copies have turned out to differ, and did not fit.
+    OutOfSpace,
 }
 
 impl CatchUp {
@@ -59,7 +69,15 @@ impl CatchUp {
         let mut download = failed.map_or(Download::new(Role::Acceptor, None), |it| it.download);
         download.clear();
         let stage = Stage::Surveying(goal.survey(from, cx));
-        CatchUp { stage, goal, download, vote_bytes: None, failures, advanced }
+        CatchUp {
+            stage,
+            goal,
+            download,
+            comparing: BTreeMap::new(),
+            vote_bytes: None,
+            failures,
+            advanced,
+        }
     }
 
     pub fn on_found(
@@ -74,17 +92,49 @@ impl CatchUp {
             (Stage::Surveying(survey), Found::Listing(page)) => survey.on_listing(from, page, cx),
             (Stage::Downloading, Found::Votes { ticket, votes }) => {
                 let trimmed = ledger.progress().trimmed;
-                let has_room = |votes: &[_]| space.admits_copies(votes, trimmed);
+                let is_held = |vote: &Vote| ledger.has_unchecked(vote.slot, vote.ballot);
+                let has_room = |votes: &[Vote]| {
+                    space.admits_copies(votes.iter().filter(|it| !is_held(it)), trimmed)
+                };
                 let votes = self.download.on_votes(from, ticket, votes, has_room, cx);
                 let bytes: usize = votes.iter().map(|vote| vote.value.size_bytes()).sum();
                 self.vote_bytes = bytes.checked_div(votes.len()).or(self.vote_bytes);
-                for vote in votes {
-                    cx.note(Note::VotesCopied);
+                if !votes.is_empty() {
                     self.advanced = cx.now;
-                    ledger.vote(vote);
                 }
+                let (held, new) = votes.into_iter().partition(is_held);
+                store(new, ledger, cx);
+                self.compare(held, cx);
             }
             _ => {}
+        }
+    }
+
+    fn compare(&mut self, copies: Vec<Vote>, cx: &mut Context) {
+        if !copies.is_empty() {
+            let (job, slots) = (cx.ticket(), copies.iter().map(|vote| vote.slot).collect());
+            cx.effects.push(Effect::Disk(DiskJob::Load(job, slots)));
+            self.comparing.insert(job, copies);
+        }
+    }
+
+    /// Takes this disk's `own` votes, if the load was for a comparison.
+    pub fn on_loaded(
+        &mut self,
+        job: Ticket,
+        own: &[Vote],
+        ledger: &mut Ledger,
+        space: &mut Space,
+        cx: &mut Context,
+    ) {
+        let Some(mut copies) = self.comparing.remove(&job) else { return };
+        // A load is limited in size.
+        let last = own.last().map_or(Slot::MAX, |vote| vote.slot);
+        self.compare(copies.extract_if(.., |copy| copy.slot > last).collect(), cx);
+        copies.extract_if(.., |copy| own.contains(copy)).for_each(|same| ledger.confirm(&same));
+        match space.admits_copies(copies.iter(), ledger.progress().trimmed) {
+            true => store(copies, ledger, cx),
+            false => self.stage = Stage::OutOfSpace,
         }
     }
 
@@ -131,7 +181,10 @@ impl CatchUp {
             self.download.extend(sighted.into_values().filter(is_wanted));
             self.stage = Stage::Downloading;
         }
-        if let Stage::Downloading = self.stage {
+        if let Stage::OutOfSpace = self.stage {
+            return Some(Outcome::Failed);
+        }
+        if matches!(self.stage, Stage::Downloading) && self.comparing.is_empty() {
             let download = &mut self.download;
             // What has been trimmed since the survey is safe on the replicas.
             download.skip_through(ledger.progress().trimmed);
@@ -149,6 +202,7 @@ impl CatchUp {
             match self.goal {
                 Goal::Rejoin { name, .. } => {
                     ledger.keep_unchecked(Slot::MAX);
+                    ledger.record_commits_of_own_votes();
                     ledger.record(Record::VoterName(name));
                     ledger.record(Record::Whole);
                 }
@@ -169,6 +223,11 @@ impl CatchUp {
             Goal::Inherit { leader, through, .. } => Outcome::Inherited { leader, through },
         })
     }
+}
+
+fn store(copies: Vec<Vote>, ledger: &mut Ledger, cx: &mut Context) {
+    cx.note_many(Note::VotesCopied, copies.len() as u64);
+    copies.into_iter().for_each(|vote| ledger.vote(vote));
 }
 
 impl Goal {

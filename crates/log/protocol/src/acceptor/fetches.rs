@@ -160,14 +160,18 @@ impl ShardFetch {
 }
 
 impl Requester {
-    /// Answers with the shard's part of as many of these votes as fit. The rest are asked for again.
+    /// Answers with as many of these votes as fit, or with one `shard`'s part of them.
+    /// The rest are asked for again.
     pub fn answer_from_memory<'a>(
         self,
         votes: impl Iterator<Item = &'a Vote>,
-        shard: ShardId,
+        shard: Option<ShardId>,
         cx: &mut Context,
     ) {
-        let parts = votes.map(|vote| Vote { value: vote.value.for_shard(shard), ..*vote });
+        let parts = votes.map(|vote| match shard {
+            Some(shard) => Vote { value: vote.value.for_shard(shard), ..*vote },
+            None => vote.clone(),
+        });
         let mut bytes = 0;
         let fits = |vote: &Vote| {
             let fits = bytes <= LOAD_LIMIT_BYTES;

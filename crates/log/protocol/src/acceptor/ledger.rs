@@ -140,6 +140,13 @@ impl Ledger {
         }
     }
 
+    /// Ends the check of a vote that the disk has been found to hold.
+    pub fn confirm(&mut self, vote: &Vote) {
+        if self.unchecked.remove(&vote.slot) {
+            self.recent.on_vote(vote);
+        }
+    }
+
     /// Ends the check of the votes up to `through`.
     pub fn keep_unchecked(&mut self, through: Slot) {
         self.unchecked.retain(|&slot| slot > through);
@@ -187,7 +194,7 @@ impl Ledger {
 
     pub fn advance(&mut self, to: Progress, cx: &mut Context) {
         self.progress.advance(to);
-        let Progress { committed, trimmed } = self.progress;
+        let trimmed = self.progress.trimmed;
         let trims = trimmed > self.recorded_progress.trimmed;
         if trims {
             cx.note(Note::Trims);
@@ -196,7 +203,8 @@ impl Ledger {
             self.keep_unchecked(trimmed);
         }
         // An acceptor that casts no votes, as on a full disk, spends no room on this.
-        let trails = committed.since(self.recorded_progress.committed) >= PROGRESS_STEP_SLOTS;
+        let trails =
+            self.recordable_commit().since(self.recorded_progress.committed) >= PROGRESS_STEP_SLOTS;
         if trims || trails && self.has_votes_past(self.recorded_progress.committed) {
             self.record_progress();
         }
@@ -206,7 +214,7 @@ impl Ledger {
     /// cut those votes would otherwise be cast again, and a full disk may have no room for that.
     pub fn record_commits_of_own_votes(&mut self) {
         let first = self.votes_from(self.recorded_progress.committed.next()).next();
-        if first.is_some_and(|vote| vote.slot <= self.progress.committed) {
+        if first.is_some_and(|vote| vote.slot <= self.recordable_commit()) {
             self.record_progress();
         }
     }
@@ -216,10 +224,13 @@ impl Ledger {
     }
 
     pub fn record_progress(&mut self) {
-        self.recorded_progress = self.progress;
+        self.recorded_progress = Progress { committed: self.recordable_commit(), ..self.progress };
+        self.record(Record::Progress(self.recorded_progress));
+    }
+
+    fn recordable_commit(&self) -> Slot {
         let checked = self.unchecked.first().map_or(Slot::MAX, |first| first.previous());
-        let committed = self.progress.committed.min(checked);
-        self.record(Record::Progress(Progress { committed, ..self.progress }));
+        self.progress.committed.min(checked)
     }
 
     pub fn record(&mut self, record: Record) {

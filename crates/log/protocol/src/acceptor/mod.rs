@@ -49,8 +49,8 @@ use crate::wire::message::{
 use crate::wire::status::{AcceptorStatus, Status};
 use crate::wire::vote::Vote;
 use crate::{
-    Ballot, Context, Epoch, FormatId, Incarnation, Membership, NodeId, Note, ShardId, Slot, Ticket,
-    Time,
+    Ballot, Context, Epoch, FormatId, Incarnation, Membership, NodeId, Note, Role, ShardId, Slot,
+    Ticket, Time,
 };
 
 const HEADERS_PER_PAGE: usize = 4096;
@@ -224,7 +224,7 @@ impl Acceptor {
             return requester.answer(Vec::new(), cx);
         }
         let recent = self.ledger.recent_votes();
-        if let Some(shard) = shard
+        if (shard.is_some() || requester.role == Role::Proxy)
             && self.ledger.sync_delay(cx) >= SYNC_DELAY_PER_LOAD
             && recent.of(&slots).next().is_some()
         {
@@ -466,7 +466,12 @@ impl Acceptor {
                 self.ledger.on_synced(ticket, cx);
                 self.fetches.sync_delay = self.ledger.sync_delay(cx);
             }
-            DiskEvent::Loaded(ticket, votes) => self.fetches.on_loaded(ticket, votes, cx),
+            DiskEvent::Loaded(ticket, votes) => {
+                if let Some(catch_up) = &mut self.catch_up {
+                    catch_up.on_loaded(ticket, &votes, &mut self.ledger, &mut self.space, cx);
+                }
+                self.fetches.on_loaded(ticket, votes, cx);
+            }
             DiskEvent::Full(is_full) => self.space.is_full = is_full,
             DiskEvent::Exhausted(is_exhausted) => self.space.on_exhausted(is_exhausted),
         }

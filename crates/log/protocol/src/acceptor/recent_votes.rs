@@ -3,6 +3,7 @@
 //! A replica that is cut from a proxy leader fetches that proxy's slots as soon as they are committed.
 //! A load waits behind the syncs, so on slow disks such a replica would always be several syncs behind.
 //! It would stop serving, or look overloaded, and the same can happen to all the replicas of a shard.
+//! A new leader recovers the votes that were in flight from here too.
 //!
 //! The votes are kept while the disk is quick too, since the first slow sync comes without warning.
 

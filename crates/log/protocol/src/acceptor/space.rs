@@ -37,8 +37,14 @@ impl Space {
     }
 
     /// Whether there is room for these copies of other acceptors' votes.
-    pub fn admits_copies(&mut self, votes: &[Vote], trimmed: Slot) -> bool {
-        let fits = self.try_spend(votes.iter().map(|vote| vote.value.size_bytes()).sum());
+    pub fn admits_copies<'a>(
+        &mut self,
+        votes: impl Iterator<Item = &'a Vote>,
+        trimmed: Slot,
+    ) -> bool {
+        let sizes = votes.map(|vote| vote.value.size_bytes());
+        let Some(bytes) = sizes.reduce(|sum, bytes| sum + bytes) else { return true };
+        let fits = self.try_spend(bytes);
         self.copies_refused_at = (!fits).then_some(trimmed);
         fits
     }

@@ -4,10 +4,11 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::disk::Record;
+use gridlog_protocol::disk::{DiskEvent, Record};
 use gridlog_protocol::wire::message::{Message, Progress, ToAcceptor, ToProxy};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::wire::vote::Vote;
+use gridlog_protocol::{Note, Slot};
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Sent, Shape};
 
@@ -180,4 +181,40 @@ fn a_slot_does_not_stall_if_the_vote_that_a_leader_sighted_is_retracted_before_i
     c.limit_ms = 1500;
     assert!(c.value_at("r1", lone.slot).batches().is_empty());
     c.commit("x");
+}
+
+/// Has more chosen than an exhausted disk would take, while `a1` is down. Returns the last slot.
+fn long_log_without_a1(c: &mut Cluster) -> Slot {
+    c.crash("a1");
+    (0..24).for_each(|_| c.commit(&"x".repeat(250_000)));
+    c.applied("r1")
+}
+
+#[test]
+fn unchecked_votes_that_are_right_are_not_stored_again_and_need_no_room() {
+    let mut c = Cluster::new(MAJORITY);
+    long_log_without_a1(&mut c);
+    // As after a copy that was cut short.
+    let mut disk = c.node("a1").disk.clone();
+    c.node("a2").disk.votes.values().for_each(|vote| disk.write(Record::Vote(vote.clone())));
+    c.start_on("a1", disk);
+    c.host("a1").on_disk(DiskEvent::Full(true));
+    c.host("a1").on_disk(DiskEvent::Exhausted(true));
+    c.run_until("a1 votes", |c| c.is_voter("a1"));
+    assert!(c.count("a1", Note::VotesCopied) < 10);
+}
+
+#[test]
+fn an_acceptor_that_has_caught_up_does_not_fetch_the_same_votes_after_its_next_restart() {
+    let mut c = Cluster::new(MAJORITY);
+    let last = long_log_without_a1(&mut c);
+    for _ in 0..2 {
+        c.forget_sent();
+        c.start("a1");
+        c.run_until("a1 votes", |c| c.is_voter("a1"));
+    }
+    for sent in c.sent("a1 > a Fetch") {
+        let Message::Acceptor(ToAcceptor::Fetch { slots, .. }) = sent.message() else { continue };
+        assert!(slots[0] > last, "it fetched {slots:?} again");
+    }
 }

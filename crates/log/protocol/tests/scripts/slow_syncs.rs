@@ -96,3 +96,39 @@ fn a_proxy_holds_only_some_of_the_large_values_that_it_recovers_on_slow_disks() 
     assert!(c.count("l1", Note::VotesRecovered) + c.count("l2", Note::VotesRecovered) >= 150);
     assert!((1..=40).contains(&most_held), "a proxy leader held {most_held} large values");
 }
+
+#[test]
+fn an_election_on_slow_disks_ends_though_leaders_or_proxies_keep_stalling() {
+    for stalling in [["l1", "l2"], ["p1", "p2"]] {
+        let mut c = Cluster::new(Shape { proxies_share_a_host: false, ..MAJORITY });
+        answered_percent(&mut c, 2500, 10, 9000);
+        let before = c.acceptor("a1").promised.round;
+        c.start("l1");
+        for name in stalling.repeat(10) {
+            c.run_ms(600);
+            c.forget_sent();
+            let (paused, inbox) = (std::mem::take(c.node(name)), format!("* > {name}"));
+            c.hold(&inbox);
+            c.run_ms(400);
+            *c.node(name) = paused;
+            c.heal();
+            if !c.sent(&inbox).is_empty() {
+                c.release(&inbox);
+            }
+        }
+        assert_eq!(c.acceptor("a1").promised.round, before + 1, "{stalling:?}");
+        assert!(c.leads("l1") || c.leads("l2"), "{stalling:?}");
+    }
+}
+
+#[test]
+fn a_new_leader_gets_the_votes_in_flight_without_waiting_for_a_slow_disk() {
+    let mut c = Cluster::new(MAJORITY);
+    answered_percent(&mut c, 700, 10, 3000);
+    c.hold("p > a Fetch");
+    c.crash("l1");
+    c.next("p > a Fetch");
+    ACCEPTORS.into_iter().for_each(|name| c.node(name).disk_stalled = true);
+    c.release("p > a Fetch");
+    assert!(!c.sent("a > p Votes").is_empty());
+}
