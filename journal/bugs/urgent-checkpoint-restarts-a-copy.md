@@ -1,4 +1,4 @@
-# urgent-checkpoint-restarts-a-copy (open)
+# urgent-checkpoint-restarts-a-copy (open for a large file on a full disk)
 
 **How it showed.** In a few of a thousand seeds of `gridlog-sim --lasting` in which the log fills the disks, a replica is still copying a checkpoint 15 s after its return. Clients are served meanwhile.
 We traced two. One was [copy-leaves-its-source-too-soon](copy-leaves-its-source-too-soon.md). In the other, two replicas were copying from the third. When the first had finished, the log went on,
@@ -14,12 +14,24 @@ If it kept the old files for the peer, it would need the room that it lacks, and
 If the placement is the same, and it holds every slot between the two manifests, it keeps the old manifest and all that it has copied, and takes only the missing files in their new versions. Such a copy needs no slot from its source.
 In a script whose source lapses every second, a copy of over 2 s now ends with one load.
 
-**What is still open.**
+That left two ways to fail. The learner buffers at most 128 MiB, which is 6 s of a log of 20 MB a second. And a file that is replaced sooner than it can be asked for and copied never arrives.
 
-- The learner buffers at most 128 MiB. At 20 MB a second that is 6 s of the log, and a large copy takes longer. A second journal on the copier's disk would lift that bound.
-  So would a leader that holds back the trim for a copier, but one copier that is stuck would then fill the acceptors' disks. Neither was built.
-- A file that is replaced sooner than it can be asked for and copied never arrives. We expected the old test to pass with this change, and it did not. The replicas' state hashes alone fill its link of 12,000 bytes a second,
-  so a round trip takes over a second, while the source writes three checkpoints a second. Only a source that sends whatever version it has could get through that, which would be another protocol.
+**The second fix** begins only once a copy has been interrupted or has proved useless, so a copy from a healthy peer is unchanged.
 
-**Tests.** `a_copy_goes_on_through_many_urgent_checkpoints_and_needs_no_slot_from_its_source` passes, as do two that cut the power during and after such a copy. The planted bugs are `copy-begins-again` and `copy-forgets-its-tail`.
-`a_rebuild_ends_although_its_source_keeps_running_out_of_room` is unchanged, and is still expected to fail.
+- The copier moves the furthest slots of its buffer to scratch files, and gives them back to the learner shortly before they are due (`catch_up/spool.rs`). We first meant to write a real journal. But a slot may enter that only once the epoch before it
+  is known, which takes the load. A spooled slot keeps its epoch, and is only a late message. The files count as no copy of the log.
+- It asks again with `Question::RetainedCheckpoint`, which is new in format 5. The source then keeps each listed version when it replaces it (`storage/src/checkpoint/retained.rs`): on its disk within half of the free space,
+  or else in half of the memory of the journal's backlog. The question says from which slot the copier has the log. An older checkpoint is not retained, since copying it to the end would be wasted.
+
+No timeout or setting was added. Sending fewer state hashes might have passed the old test, whose link they fill, but would not help a file that is slow to copy.
+
+**What is still open.** A file fails as before if it fits neither in that memory (4 to 64 MiB) nor in half of the source's free space, and takes longer to copy than the source takes between checkpoints. The source then has room for
+the current version and the next, and a third can stay only if checkpoints stop. That would stop the trimming of the log for as long as the slowest copier likes, so we left it. A file system that cannot exchange two names retains nothing.
+A slot that the copier never receives costs one more copy.
+
+**Tests** are in `replica/tests/replica/lapsing_source.rs`. `a_rebuild_ends_although_its_source_keeps_running_out_of_room` is unchanged, and now passes.
+`one_copy_is_enough_although_it_outlasts_many_versions_of_a_file_and_the_buffer_for_slots` needs both parts. Others cut the power at either end, damage a spooled page, and give the copier a small disk.
+The three tests of the first fix now use a source that retains nothing, so that they still mix many checkpoints. `a_rebuild_ends_although_its_source_has_no_room_to_retain_a_file` is expected to fail.
+The planted bugs are `copy-begins-again`, `copy-forgets-its-tail`, `copy-spools-nothing` and `source-retains-nothing`.
+
+**Cost.** During such a copy, both disks may lose up to half of their free space.

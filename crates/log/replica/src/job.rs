@@ -14,8 +14,9 @@ use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{Epoch, LogId, NodeId, Slot, Ticket};
-use gridlog_storage::checkpoint::{Floors, Verdict};
+use gridlog_storage::checkpoint::{Floors, Verdict, spool};
 
+use crate::catch_up::spool::SpoolJob;
 use crate::migration::{PendingImports, Report, Task};
 
 /// Work that the role gives to its executor.
@@ -62,6 +63,8 @@ pub enum Job {
     /// is kept, within a limit, so that a peer which has been away can read it.
     KeepJournalAfter(Vec<Option<Slot>>),
     Migration(Task),
+    /// These run in order, but may overtake the other jobs.
+    Spool(SpoolJob),
     /// Checks all the state in memory against its digests. Reports `Audited`.
     Audit,
     /// Reads the verdict of an earlier run. Reports `Verdict`, ahead of any later job's event.
@@ -139,6 +142,14 @@ pub enum Event {
         answer: Answer,
     },
     Migration(Report),
+    Spooled {
+        page: Ticket,
+        is_written: bool,
+    },
+    Unspooled {
+        page: Ticket,
+        slots: spool::Slots,
+    },
     Verdict(Verdict),
     /// How the state in memory has been altered, if it has.
     Audited(Option<String>),

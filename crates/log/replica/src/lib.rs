@@ -32,6 +32,7 @@ mod serving;
 mod setup;
 mod sync;
 
+pub use catch_up::spool::SpoolJob;
 pub use checkpoint::recipients::Recipients;
 pub use checkpoint::transplant::SourceShard;
 pub use gridlog_execution::ReadLimits;

@@ -24,6 +24,7 @@ use gridlog_protocol::{
 use crate::catch_up::CatchUp;
 use crate::catch_up::pace::Pace;
 use crate::catch_up::source::CatchUpSource;
+use crate::catch_up::spool::Spool;
 use crate::checkpoint::doubts::Doubts;
 use crate::job::{Event, Hold, Job, Loaded, Saved};
 use crate::migration::statistics::PartitionStatistics;
@@ -55,6 +56,7 @@ pub struct Replica {
     pub(crate) state: State,
     pub(crate) log: LogCheck,
     pub(crate) learner: Learner,
+    pub(crate) spool: Spool,
     /// The log of the slots that `learner` has been given during a load. The disk may turn out to
     /// be of another.
     tail_log: Option<LogId>,
@@ -142,6 +144,7 @@ impl ReplicaRole for Replica {
             state: State::Loading,
             log: LogCheck::default(),
             learner: Learner::new(shard, Slot::default(), Epoch::default()),
+            spool: Spool::default(),
             tail_log: None,
             from_peer: VecDeque::new(),
             epoch: Epoch::default(),
@@ -206,7 +209,7 @@ impl ReplicaRole for Replica {
         if !self.is_loading() {
             self.log.adopt(cx.log);
         } else if self.tail_log != cx.log {
-            self.forget_tail();
+            self.forget_tail(cx);
             self.tail_log = cx.log;
         }
         let is_peer = cx.membership.nodes.get(&from).is_some_and(|n| n.shard == Some(self.shard));
@@ -325,6 +328,10 @@ impl ReplicaRole for Replica {
             Event::Saved(saved) => self.on_saved(saved, cx),
             Event::Planned { attempt, files, offset } => self.on_planned(attempt, files, offset),
             Event::Stored { attempt, result } => self.on_stored(attempt, result, cx),
+            Event::Spooled { page, is_written } => self.spool.on_written(page, is_written),
+            Event::Unspooled { page, slots } => {
+                self.spool.on_read(page, slots, &mut self.learner, cx)
+            }
             Event::Migration(report) => self.on_report(report, cx),
             Event::Answered { to, ticket, answer } => {
                 self.catch_up_source.on_answered(to, ticket, answer, cx);
@@ -479,7 +486,8 @@ impl Replica {
             State::Loading | State::Damaged(_) | State::Overtaken => {}
         }
         self.learner.want(self.reads.last_watermark());
-        match self.is_loading() || is_helped(self) {
+        self.poll_spool(cx);
+        match self.is_loading() || is_helped(self) || self.spool.is_reading() {
             true => self.learner.expire(cx),
             false => self.learner.poll(cx),
         }
@@ -574,16 +582,16 @@ impl Replica {
     /// Loads a peer's checkpoint, and keeps the slots that came during the copy. Neither the peer nor
     /// the acceptors need have those any more.
     pub(crate) fn load_copy(&mut self, cx: &mut JobContext) {
-        let tail = self.learner.take_tail();
+        let (tail, spool) = (self.learner.take_tail(), std::mem::take(&mut self.spool));
         self.load(cx);
-        (self.learner, self.tail_log) = (tail, self.log.own());
+        (self.learner, self.spool, self.tail_log) = (tail, spool, self.log.own());
     }
 
     /// Loads the disk as it is, even if it is damaged.
     pub(crate) fn reload(&mut self, cx: &mut JobContext) {
         self.state = State::Loading;
         (self.catch_up, self.pace) = (None, Pace::default());
-        self.forget_tail();
+        self.forget_tail(cx);
         // The peers must keep their journals from now on, however long the load takes.
         self.next_peer_report = cx.now;
         cx.assign(Job::Unload);
@@ -597,7 +605,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut Context) {
+    pub(crate) fn on_loaded(&mut self, state: State, loaded: Loaded, cx: &mut JobContext) {
         self.state = state;
         self.log.on_loaded(&loaded);
         self.doubts.on_load_ended(loaded.met_unreadable, cx);
@@ -617,13 +625,14 @@ impl Replica {
         self.next_report = cx.now;
         self.submitter.on_loaded();
         if self.tail_log != self.log.own() {
-            self.forget_tail();
+            self.forget_tail(cx);
         }
         self.learner.skip_to(loaded.slot, loaded.epoch);
     }
 
     /// Empties the learner. It then takes any slot, since a load may end at any.
-    pub(crate) fn forget_tail(&mut self) {
+    pub(crate) fn forget_tail(&mut self, cx: &mut JobContext) {
+        std::mem::take(&mut self.spool).forget_through(Slot::MAX, cx);
         self.learner = Learner::new(self.shard, Slot::default(), Epoch::default());
     }
 

@@ -34,6 +34,7 @@ pub struct Learner {
     epoch: Epoch,
     buffer: BTreeMap<Slot, (Epoch, Value)>,
     buffered_bytes: usize,
+    highest_dropped: Slot,
     tally: Tally,
     /// Payloads that are not known to be chosen, and chosen assignments that lack their payloads.
     early: Rendezvous,
@@ -73,6 +74,7 @@ impl Learner {
             epoch,
             buffer: BTreeMap::new(),
             buffered_bytes: 0,
+            highest_dropped: Slot::default(),
             tally: Tally::default(),
             early: Rendezvous::default(),
             unheard: None,
@@ -108,9 +110,44 @@ impl Learner {
         }
     }
 
-    /// Whether every slot after `after` is buffered, up to `through`.
-    pub fn holds(&self, after: Slot, through: Slot) -> bool {
-        (after.0..through.0).all(|before| self.buffer.contains_key(&Slot(before).next()))
+    /// In increasing order.
+    pub fn buffered_slots(&self) -> impl Iterator<Item = Slot> {
+        self.buffer.keys().copied()
+    }
+
+    /// The highest slot for which the buffer had no room.
+    pub fn highest_dropped(&self) -> Slot {
+        self.highest_dropped
+    }
+
+    /// Whether all slots before `slot` are delivered or buffered, and the latter take at most `bytes`.
+    pub fn reaches_within(&self, slot: Slot, bytes: usize) -> bool {
+        let (mut next, mut taken) = (self.delivered.next(), 0);
+        for (&buffered, (_, value)) in self.buffer.range(..slot) {
+            taken += value.size_bytes();
+            if buffered != next || taken > bytes {
+                return false;
+            }
+            next = next.next();
+        }
+        next >= slot
+    }
+
+    /// Takes about `bytes` of the buffered slots that follow the first `spared_bytes`, if there are that
+    /// many. The caller may [`insert`](Self::insert) them again later.
+    pub fn take_excess(&mut self, spared_bytes: usize, bytes: usize) -> Vec<(Slot, Epoch, Value)> {
+        if self.buffered_bytes < spared_bytes + bytes {
+            return Vec::new();
+        }
+        let (mut before, mut taken) = (0, 0);
+        let excess = self.buffer.extract_if(.., |_, (_, value)| {
+            let is_taken = before >= spared_bytes && taken < bytes;
+            *(if is_taken { &mut taken } else { &mut before }) += value.size_bytes();
+            is_taken
+        });
+        let excess = excess.map(|(slot, (epoch, value))| (slot, epoch, value)).collect();
+        self.buffered_bytes -= taken;
+        excess
     }
 
     /// Moves the buffered slots to a new learner, which has delivered nothing.
@@ -118,6 +155,7 @@ impl Learner {
         Learner {
             buffer: std::mem::take(&mut self.buffer),
             buffered_bytes: std::mem::take(&mut self.buffered_bytes),
+            highest_dropped: self.highest_dropped,
             ..Learner::new(self.shard, Slot::default(), Epoch::default())
         }
     }
@@ -276,7 +314,7 @@ impl Learner {
 
     /// Buffers a chosen value. Values that an epoch chose after the reconfiguration that ended it
     /// are void, so a later epoch's value always wins.
-    fn insert(&mut self, epoch: Epoch, slot: Slot, value: Value, cx: &Context) {
+    pub fn insert(&mut self, epoch: Epoch, slot: Slot, value: Value, cx: &Context) {
         let superseded = self.buffer.get(&slot).is_some_and(|(held, _)| *held >= epoch);
         if slot <= self.delivered || epoch < self.epoch || superseded {
             return;
@@ -288,9 +326,10 @@ impl Learner {
         // The earliest slot stays however large it is, or it could never be applied.
         while self.buffered_bytes + self.early.size_bytes() > limit_bytes(cx)
             && self.buffer.len() > 1
-            && let Some((_, (_, furthest))) = self.buffer.pop_last()
+            && let Some((dropped, (_, furthest))) = self.buffer.pop_last()
         {
             self.buffered_bytes -= furthest.size_bytes();
+            self.highest_dropped = self.highest_dropped.max(dropped);
         }
     }
 

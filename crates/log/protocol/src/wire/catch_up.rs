@@ -44,6 +44,11 @@ pub enum Question {
     /// From a salvage: asks a replica that has diverged to answer this connection all the same. The
     /// answer is `OnDisk`.
     DespiteDivergence,
+    /// As `Checkpoint`, from a replica that is itself keeping the slots after `kept_after`. If the
+    /// manifest is no older than that, the source retains the files when it replaces them. Since format 5.
+    RetainedCheckpoint {
+        kept_after: Slot,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -89,7 +94,7 @@ pub enum FileId {
 }
 
 /// One version of a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileInfo {
     pub id: FileId,
     /// The latest slot that anything in the file reflects.

@@ -130,6 +130,11 @@ impl Download {
         self.has_all_arrived() && self.offer.manifest.is_empty() && self.storing == 0
     }
 
+    /// How much has yet to arrive.
+    pub fn coming_bytes(&self) -> u64 {
+        self.total_bytes.saturating_sub(self.received_bytes)
+    }
+
     pub fn describe(&self) -> String {
         let (received, total) = (self.received_bytes >> 20, self.total_bytes.div_ceil(1 << 20));
         format!("{received} of {total} MiB{}", self.pace.describe())

@@ -12,7 +12,8 @@
 //!
 //! An attempt may be abandoned at any point. The disk stays loadable, and the next attempt keeps
 //! the files that have already arrived, and the first part of one that the peer still has. If the peer
-//! must write a checkpoint meanwhile, the copy goes on with the newer files ([`offer`]).
+//! must write a checkpoint meanwhile, the copy goes on with the newer files ([`offer`]). The peer
+//! retains those if it replaces them too, and the replica keeps the slots that follow them ([`spool`]).
 
 mod asker;
 mod download;
@@ -21,6 +22,7 @@ mod offer;
 pub(crate) mod pace;
 pub(crate) mod presence;
 pub(crate) mod source;
+pub(crate) mod spool;
 
 use std::time::Duration;
 
@@ -30,13 +32,14 @@ use gridlog_protocol::timeouts::{
 };
 use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::{Context, Learner, NodeId, Note, Slot, Ticket, Time};
+use gridlog_protocol::{Context, Learner, LogFormat, NodeId, Note, Slot, Ticket, Time};
 
 use self::asker::Asker;
 use self::download::Download;
 use self::log::{LogCatchUp, Page};
 use self::offer::{Offer, PartialCopy};
 use self::pace::Pace;
+use self::spool::Spool;
 use super::job::{Job, Unstored};
 use crate::role::{JobContext, Replica, State, peers};
 
@@ -81,7 +84,7 @@ impl CatchUp {
 
     /// Asks for the checkpoint again, unless the peer keeps replacing its files. Another peer's files
     /// are of other slots, so to turn to it would waste all that has been copied.
-    fn restart(self, cx: &mut Context) -> Option<CatchUp> {
+    fn restart(self, kept_after: Slot, cx: &mut Context) -> Option<CatchUp> {
         let CatchUp { mut asker, restarts, stage, .. } = self;
         let copied = match stage {
             Stage::StateTransfer(download) => download.into_partial_copy(),
@@ -89,7 +92,11 @@ impl CatchUp {
         };
         (restarts < MOST_RESTARTS).then(|| {
             asker.abandon_all();
-            asker.ask(Question::Checkpoint, cx);
+            let question = match cx.membership.format >= LogFormat::V5 {
+                true => Question::RetainedCheckpoint { kept_after },
+                false => Question::Checkpoint,
+            };
+            asker.ask(question, cx);
             CatchUp {
                 id: cx.ticket(),
                 asker,
@@ -100,9 +107,9 @@ impl CatchUp {
     }
 
     /// Takes an offer, and keeps what it can of a copy that the peer's checkpoint interrupted.
-    fn accept(&mut self, mut offer: Offer, learner: &Learner, cx: &mut Context) {
+    fn accept(&mut self, mut offer: Offer, learner: &Learner, spool: &Spool, cx: &mut Context) {
         if let Stage::Restarting(copied) = &mut self.stage
-            && let Some(copied) = copied.take_if(|it| it.can_go_on_with(&offer, learner))
+            && let Some(copied) = copied.take_if(|it| it.can_go_on_with(&offer, learner, spool))
         {
             cx.note(Note::CopiesContinued);
             self.restarts -= u32::from(copied.has_advanced);
@@ -220,6 +227,17 @@ impl Replica {
         }
     }
 
+    pub(crate) fn poll_spool(&mut self, cx: &mut JobContext) {
+        let coming_bytes = match self.catch_up.as_ref().map(|catch_up| &catch_up.stage) {
+            Some(Stage::StateTransfer(download)) => download.coming_bytes(),
+            _ => 0,
+        };
+        self.spool.spill(&mut self.learner, coming_bytes, cx);
+        if matches!(self.state, State::Loaded) {
+            self.spool.refill(&self.learner, cx);
+        }
+    }
+
     /// A peer that was delivering is asked once more, since it alone has the rest of its file.
     pub(crate) fn on_link_to_source_down(&mut self, peer: NodeId, cx: &mut Context) {
         match self.catch_up.take_if(|catch_up| catch_up.peer() == peer) {
@@ -234,6 +252,7 @@ impl Replica {
         if is_loaded && self.is_current(cx) {
             self.pace = Pace::default();
             (self.transfers, self.source_stalls, self.full_disk_transfers) = (0, 0, 0);
+            self.spool.is_needed = false;
         } else if is_loaded && self.goal() > self.progress.applied {
             self.pace.observe(self.progress.applied.0, self.goal().0, cx);
         } else {
@@ -255,7 +274,7 @@ impl Replica {
         // A vacant shard catches up from the global state instead.
         let is_behind = (self.learner.is_trimmed_past() || wants_shortcut)
             && !cx.membership.placement.is_vacant(self.shard);
-        (is_behind || self.awaits_proof_of_copy(cx)) && !is_beyond_help
+        (is_behind && !self.spool.is_reading() || self.awaits_proof_of_copy(cx)) && !is_beyond_help
     }
 
     /// Tells the peers which part of their journals this replica may come to need.
@@ -316,7 +335,9 @@ impl Replica {
             }
             (_, Answer::Replaced, _) => {
                 cx.note(Note::CopiesRestarted);
-                self.catch_up = self.catch_up.take().and_then(|old| old.restart(cx));
+                self.spool.is_needed = true;
+                let kept_after = self.spool.kept_after(&self.learner);
+                self.catch_up = self.catch_up.take().and_then(|old| old.restart(kept_after, cx));
                 // A peer whose disk is nearly full replaces its files all the time.
                 self.sources_tried += usize::from(self.catch_up.is_none());
             }
@@ -365,7 +386,7 @@ impl Replica {
         let is_accepted = is_wanted && self.may_take(&offer);
         self.has_declined_transfer = !self.state_hashes.is_sound();
         match &mut self.catch_up {
-            Some(catch_up) if is_accepted => catch_up.accept(offer, &self.learner, cx),
+            Some(catch_up) if is_accepted => catch_up.accept(offer, &self.learner, &self.spool, cx),
             Some(CatchUp { stage: Stage::LogCatchUp(_), .. }) => {}
             _ => self.catch_up = None,
         }
@@ -404,6 +425,11 @@ impl Replica {
         }
         // That leaves the learner's room for the slots that follow the checkpoint.
         self.learner.forget_through(offer.manifest_slot().unwrap_or_default());
+        self.spool.forget_through(offer.manifest_slot().unwrap_or_default(), cx);
+        // Nobody had the slots that followed the last copy.
+        self.spool.is_needed |= self.transfers > 0
+            && matches!(self.state, State::Loaded)
+            && self.learner.is_trimmed_past();
         let (files, floors, placed_at) =
             (offer.files.clone(), offer.floors.clone(), offer.placed_at);
         self.catch_up = Some(CatchUp { id, asker, stage: Stage::Planning(offer), restarts });

@@ -11,6 +11,8 @@ use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{Learner, Slot};
 use gridlog_storage::checkpoint::Floors;
 
+use super::spool::Spool;
+
 /// See [`Answer::Files`](gridlog_protocol::wire::catch_up::Answer::Files).
 #[derive(Default)]
 pub(super) struct Offer {
@@ -37,12 +39,12 @@ impl Offer {
 }
 
 impl PartialCopy {
-    /// Whether its manifest is as good as that of `newer`, given the slots that `learner` holds. After
+    /// Whether its manifest is as good as that of `newer`, given the slots that the replica holds. After
     /// a change of placement the peer's files may lack partitions that the earlier manifest needs.
-    pub fn can_go_on_with(&self, newer: &Offer, learner: &Learner) -> bool {
+    pub fn can_go_on_with(&self, newer: &Offer, learner: &Learner, spool: &Spool) -> bool {
         let slots = self.offer.manifest_slot().zip(newer.manifest_slot());
         self.offer.placed_at == newer.placed_at
-            && slots.is_some_and(|(own, theirs)| own <= theirs && learner.holds(own, theirs))
+            && slots.is_some_and(|(own, theirs)| own <= theirs && spool.holds(own, theirs, learner))
     }
 
     /// Takes the files that are still missing from `newer`.

@@ -187,9 +187,10 @@ impl CatchUpSource {
 
 fn hold_for(question: &Question) -> Hold {
     match question {
-        Question::Checkpoint | Question::Chunk { .. } | Question::Hold { snapshots: true } => {
-            Hold::Everything
-        }
+        Question::Checkpoint
+        | Question::RetainedCheckpoint { .. }
+        | Question::Chunk { .. }
+        | Question::Hold { snapshots: true } => Hold::Everything,
         _ => Hold::Journal,
     }
 }

@@ -10,7 +10,8 @@ use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, Ticket, codec};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{
-    Files, Floors, Incoming, Manifest, Pace, Stride, Verdict, is_damage, may_pass, state_hash,
+    Files, Floors, Incoming, Manifest, Pace, Stride, Verdict, is_damage, may_pass, spool,
+    state_hash,
 };
 use gridlog_storage::fs::is_out_of_space;
 
@@ -53,6 +54,8 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     auditor: Auditor,
     /// The role has been told of [`Lanes::alteration`].
     has_raised_alarm: bool,
+    /// No load has begun in this process yet.
+    is_new: bool,
 }
 
 /// The result of a call to [`Checkpointer::checkpoint`].
@@ -87,6 +90,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             scrubber: Scrubber::default(),
             auditor: Auditor::default(),
             has_raised_alarm: false,
+            is_new: true,
         }
     }
 
@@ -113,6 +117,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
                 Event::Answered { to, ticket, answer: self.journal_writer.answer(question)? }
             }
             Job::Migration(task) => return Ok(self.handle(task)?.map(Event::Migration)),
+            Job::Spool(job) => return job.run(&self.journal_writer),
             Job::Audit => {
                 let JournalWriter { copy_guard, tuning, .. } = &*self.journal_writer;
                 _ = Auditor::audit_all(&self.lanes, copy_guard, tuning);
@@ -197,8 +202,11 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
 
     fn load(&mut self) -> io::Result<Event> {
         self.stop();
+        let logs = self.journal_writer.files.check_headers()?;
+        if std::mem::take(&mut self.is_new) {
+            spool::clear(&self.journal_writer.fs)?;
+        }
         let Checkpointer { lanes, journal_writer, genesis, .. } = &*self;
-        let logs = journal_writer.files.check_headers()?;
         let parallel = self.parallel;
         match (Loader { lanes, journal_writer, genesis, logs: &logs, parallel }).load() {
             Ok((loaded, outdated)) => {
@@ -288,6 +296,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         self.journal_writer
             .files
             .set_recycling(has_room, &mut |bytes| pace(bytes, Haste::Leading(0)))?;
+        self.journal_writer.fit_retained(&mut |_| pace(0, Haste::Utmost))?;
         self.has_saved_busy = !self.has_saved_busy && self.save_busy_partition(pace)?;
         if self.has_saved_busy {
             return Ok(Step::Wrote);

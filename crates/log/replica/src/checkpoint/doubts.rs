@@ -160,18 +160,18 @@ impl Replica {
 
     /// Reads the log for a move to this shard, as far as the last change of membership. The learner
     /// then starts again, so the files are given up only while the acceptors still have the first slot.
-    pub(crate) fn search_log_for_moves(&mut self, cx: &Context) {
+    pub(crate) fn search_log_for_moves(&mut self, cx: &mut JobContext) {
         while let Some((through, value)) = self.learner.pop() {
             self.catch_up = None;
             let followers = value.membership().map(|next| next.placement.followers());
             let has_move = followers.is_some_and(|shards| shards.contains(&self.shard));
             if has_move || through >= cx.membership.since {
                 self.doubts.search = Some(Search { through, has_move });
-                return self.forget_tail();
+                return self.forget_tail(cx);
             }
         }
         if self.is_searching_log() && self.learner.is_trimmed_past() {
-            self.forget_tail();
+            self.forget_tail(cx);
         }
     }
 

@@ -146,7 +146,8 @@ impl<F: Fs> JournalWriter<F> {
         backlog.hash = hashes.last().copied().or(backlog.hash);
         let first_log = || slots.iter().find_map(|(_, value)| LogId::beginning_with(value.stamp));
         backlog.log = backlog.log.or_else(first_log);
-        if backlog.bytes < self.tuning.backlog_bytes {
+        if backlog.bytes + (self.files.retained_memory_bytes() as usize) < self.tuning.backlog_bytes
+        {
             backlog.bytes += slots.iter().map(|(_, value)| value.size_bytes()).sum::<usize>();
             backlog.slots.extend_from_slice(slots);
         }
@@ -234,6 +235,15 @@ impl<F: Fs> JournalWriter<F> {
 
     pub fn are_snapshots_held(&self) -> bool {
         *self.hold.lock() == Hold::Everything
+    }
+
+    /// Frees the replaced files that no peer is copying any more, or that there is no room for. They may
+    /// borrow half of the backlog's memory, which a disk that is too full for a journal has little use for.
+    pub fn fit_retained(&self, pace: Pace) -> io::Result<()> {
+        if !self.are_snapshots_held() {
+            return self.files.release_retained(pace);
+        }
+        self.files.fit_retained(self.room_bytes()?, self.tuning.backlog_bytes as u64 / 2, pace)
     }
 
     /// Whether the disk can keep a spare of every file and still leave plenty for the journal. A
@@ -348,6 +358,15 @@ impl<F: Fs> JournalWriter<F> {
         };
         Ok(match question {
             Question::Checkpoint => checkpoint(),
+            Question::RetainedCheckpoint { kept_after } => {
+                let answer = checkpoint();
+                if let Answer::Files { files, .. } = &answer
+                    && journal.manifest_slot() >= kept_after
+                {
+                    self.files.retain(files);
+                }
+                answer
+            }
             Question::QuickestAfter(slot) if skipped_bytes(slot) > copy_bytes() => checkpoint(),
             Question::After(slot)
             | Question::QuickestAfter(slot)

@@ -9,6 +9,7 @@ mod checkpoints;
 mod deadlines;
 mod divergence;
 mod full_disks;
+mod lapsing_source;
 mod load_memory;
 mod log;
 mod memory;

@@ -11,7 +11,7 @@ use crate::shard::Shard;
 
 /// The first replica has been down for longer than the others keep their journals for it, and the
 /// log is trimmed.
-fn left_behind(replicas: u32) -> Shard {
+pub fn left_behind(replicas: u32) -> Shard {
     let mut shard = Shard::new(replicas);
     shard.churn(60);
     shard.crash(0);
@@ -181,96 +181,6 @@ fn a_rebuild_stays_with_a_peer_that_writes_one_urgent_checkpoint() {
     });
     shard.assert_catches_up(0);
     assert_eq!((shard.count(0, Note::Rebuilds), shard.count(0, Note::CopiesRestarted)), (1, 1));
-}
-
-/// The first replica has started. Its disk is so slow that a copy takes over 2 s.
-fn copying_slowly() -> Shard {
-    let mut shard = left_behind(2);
-    shard.nodes[1].tuning.chunk_bytes = 32;
-    shard.restart(1);
-    shard.nodes[0].sync_time = Duration::from_millis(100);
-    shard.start(0);
-    shard
-}
-
-/// A second in which the source's journal lapses, and a checkpoint replaces all its files.
-fn lapse(shard: &mut Shard) {
-    shard.nodes[1].fs.set_capacity(Some(shard.nodes[1].fs.used_bytes()));
-    shard.churn(50);
-    shard.nodes[1].fs.set_capacity(None);
-    shard.run_for(Duration::from_millis(500));
-    shard.trimmed = shard.replica(1).durable;
-}
-
-#[test]
-fn a_copy_goes_on_through_many_urgent_checkpoints_and_needs_no_slot_from_its_source() {
-    let mut shard = copying_slowly();
-    for _ in 0..20 {
-        lapse(&mut shard);
-    }
-    assert_eq!((shard.count(0, Note::Rebuilds), shard.count(0, Note::SlotsFromPeers)), (1, 0));
-    assert!(shard.count(0, Note::CopiesContinued) > 1 && shard.replica(0).serving);
-    shard.assert_catches_up(0);
-    shard.restart(0);
-    shard.assert_catches_up(0);
-    assert_eq!(shard.count(0, Note::CheckpointsDamaged), 0);
-}
-
-#[test]
-fn power_may_fail_during_a_copy_that_mixes_checkpoints() {
-    for steps in (0..).step_by(17) {
-        let mut shard = copying_slowly();
-        shard.reseed(steps);
-        shard.nodes[0].fs.fail_after(Some(steps));
-        let has_ended = (0..60).any(|_| {
-            lapse(&mut shard);
-            !shard.is_up(0) || shard.replica(0).serving
-        });
-        if shard.is_up(0) {
-            return assert!(has_ended && steps > 300, "after {steps} steps");
-        }
-        shard.start(0);
-        shard.assert_catches_up(0);
-        assert_eq!(shard.count(0, Note::CheckpointsDamaged), 0, "after {steps} steps");
-    }
-}
-
-#[test]
-fn power_may_fail_after_such_a_copy_while_the_slots_that_follow_it_are_only_in_memory() {
-    let mut shard = copying_slowly();
-    (shard.nodes[0].saves, shard.nodes[0].checkpoints) = (false, false);
-    for _ in 0..20 {
-        lapse(&mut shard);
-    }
-    assert!(shard.replica(0).serving && shard.nodes[0].reported < shard.trimmed);
-    (shard.nodes[0].saves, shard.nodes[0].checkpoints) = (true, true);
-    shard.restart(0);
-    shard.assert_catches_up(0);
-    assert_eq!(shard.count(0, Note::CheckpointsDamaged), 0);
-}
-
-/// Whether the first replica is rebuilt in 20 s, over a link on which a copy takes a few seconds.
-fn is_rebuilt_over_a_thin_link(does_source_fill: bool) -> bool {
-    let mut shard = left_behind(2);
-    shard.link_rate = Some(12_000);
-    shard.start(0);
-    for _ in 0..20 {
-        let full = does_source_fill.then(|| shard.nodes[1].fs.used_bytes());
-        shard.nodes[1].fs.set_capacity(full);
-        shard.churn(50);
-        shard.nodes[1].fs.set_capacity(None);
-        shard.run_for(Duration::from_millis(500));
-        shard.trimmed = shard.replica(1).durable;
-    }
-    shard.count(0, Note::Rebuilds) > 0
-}
-
-/// The replicas' state hashes fill this link, so each file is replaced before it can be asked for.
-#[test]
-#[should_panic(expected = "urgent-checkpoint-restarts-a-copy")]
-fn a_rebuild_ends_although_its_source_keeps_running_out_of_room() {
-    assert!(is_rebuilt_over_a_thin_link(false), "the link is too thin for any copy");
-    assert!(is_rebuilt_over_a_thin_link(true), "urgent-checkpoint-restarts-a-copy");
 }
 
 #[test]

@@ -9,12 +9,14 @@ use std::sync::{Mutex, MutexGuard};
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{LogId, PartitionId, Slot};
 
+use super::retained::{self, Retained};
 use super::stream::{Draft, FileMeter, FileReader, FileWriter, Header, Pace, Stride, shrink};
 use super::{
     Floors, Origin, Owner, Unreadable, Verdict, fatal, is_damage, journal, label, never_damage,
+    spool,
 };
 use crate::frame::BadFrame;
-use crate::fs::{is_unreadable, read_around_errors};
+use crate::fs::{is_out_of_space, is_unreadable, read_around_errors};
 use crate::{File, Fs};
 
 const PARTITIONS_PER_BUNDLE: u16 = 512;
@@ -44,6 +46,7 @@ pub struct Files<F> {
     pub(super) floors: Mutex<Floors>,
     /// The size of each file's spare.
     spares: Mutex<BTreeMap<FileId, u64>>,
+    pub(super) retained: Retained,
     recycles: AtomicBool,
     stride_bytes: AtomicU64,
     surplus_bytes: AtomicU64,
@@ -77,6 +80,7 @@ impl<F: Fs> Files<F> {
             catalog: Mutex::default(),
             floors: Mutex::default(),
             spares: Mutex::default(),
+            retained: Retained::default(),
             recycles: AtomicBool::new(false),
             stride_bytes: AtomicU64::new(Stride::SHORT.0),
             surplus_bytes: AtomicU64::new(0),
@@ -102,6 +106,9 @@ impl<F: Fs> Files<F> {
         // The last process may have died between a rename and its sync.
         self.fs.sync_dir().map_err(fatal)?;
         let names = self.fs.list()?;
+        self.retained.forget();
+        let mut retained = names.iter().filter(|name| name.starts_with(retained::PREFIX));
+        retained.try_for_each(|name| self.fs.remove(name))?;
         let spares =
             names.iter().filter_map(|name| Some((parse(name.strip_prefix(SPARE)?)?, name)));
         let sizes = spares.map(|(id, name)| Ok((id, self.fs.open(name)?.size()?)));
@@ -214,8 +221,7 @@ impl<F: Fs> Files<F> {
             .or_else(|error| self.remove_if_present(draft).and(Err(error)))?;
         let is_large = self.get(id).is_some_and(|old| old.bytes > 2 * self.stride().0);
         let replaced = is_large.then(|| self.fs.open(&name(id)).ok()).flatten();
-        self.install(draft, info)?;
-        let is_kept = self.spares().contains_key(&id);
+        let is_kept = self.install(draft, info)?;
         replaced.filter(|_| !is_kept).map_or(Ok(()), |file| self.free(&file, pace))
     }
 
@@ -245,13 +251,15 @@ impl<F: Fs> Files<F> {
     pub fn set_recycling(&self, has_room: bool, pace: Pace) -> io::Result<()> {
         self.recycles.store(has_room, Relaxed);
         let surplus = if has_room { BTreeMap::new() } else { std::mem::take(&mut *self.spares()) };
-        for name in surplus.into_keys().map(spare_name) {
-            if let Ok(file) = self.fs.open(&name) {
-                shrink(&file, 0, Stride::SHORT, &mut |_| pace(Stride::SHORT.0))?;
-            }
-            self.remove_if_present(&name)?;
+        surplus.into_keys().try_for_each(|id| self.free_by_name(&spare_name(id), pace))
+    }
+
+    /// Removes a file a little at a time, if it exists.
+    pub(super) fn free_by_name(&self, name: &str, pace: Pace) -> io::Result<()> {
+        if let Ok(file) = self.fs.open(name) {
+            shrink(&file, 0, Stride::SHORT, &mut |_| pace(Stride::SHORT.0))?;
         }
-        Ok(())
+        self.remove_if_present(name)
     }
 
     pub fn get(&self, id: FileId) -> Option<FileInfo> {
@@ -261,11 +269,6 @@ impl<F: Fs> Files<F> {
     /// The current files. They form a loadable checkpoint even while a new one is being written.
     pub fn list(&self) -> Vec<FileInfo> {
         self.catalog().values().copied().collect()
-    }
-
-    /// Reads raw bytes of a file, or returns `None` if this version of it has been replaced.
-    pub fn chunk(&self, info: FileInfo, offset: u64, bytes: u32) -> io::Result<Option<Vec<u8>>> {
-        self.read_raw(info, offset, bytes, |_| {})
     }
 
     /// As [`chunk`](Self::chunk), but from the disk itself, whatever is in the cache.
@@ -278,7 +281,7 @@ impl<F: Fs> Files<F> {
         self.read_raw(info, offset, bytes, File::evict)
     }
 
-    fn read_raw(
+    pub(super) fn read_raw(
         &self,
         info: FileInfo,
         offset: u64,
@@ -382,7 +385,7 @@ impl<F: Fs> Files<F> {
             return Err(BadFrame::Damaged.into());
         }
         incoming.files.pop_front();
-        self.install(INCOMING, expected)
+        self.install(INCOMING, expected).map(drop)
     }
 
     /// Each file needs room beside the version that it replaces.
@@ -410,31 +413,42 @@ impl<F: Fs> Files<F> {
     fn remove_all_but(&self, stays: impl Fn(&str) -> bool) -> io::Result<()> {
         self.catalog().clear();
         self.spares().clear();
+        self.retained.forget();
         self.remove_if_present(&name(FileId::Manifest))?;
         self.fs.sync_dir().map_err(fatal)?;
         self.fs
             .list()?
             .iter()
-            .filter(|&name| name != label::NAME && !stays(name))
+            .filter(|&name| name != label::NAME && !name.starts_with(spool::PREFIX) && !stays(name))
             .filter(|name| Verdict::from_file_name(name).is_none())
             .try_for_each(|name| self.fs.remove(name))?;
         self.fs.sync_dir().map_err(fatal)
     }
 
-    /// Makes a draft the current version. If the draft is a spare and the file system can exchange
-    /// two names, the old version becomes the next spare.
-    fn install(&self, draft: &str, info: FileInfo) -> io::Result<()> {
+    /// Makes a draft the current version, and returns whether the old version is kept. If the file
+    /// system can exchange two names, that is [`retained`] for a peer that wants it. Otherwise it becomes
+    /// the next spare, if the draft is one.
+    fn install(&self, draft: &str, info: FileInfo) -> io::Result<bool> {
         let mut catalog = self.catalog();
-        let old = catalog.get(&info.id).filter(|_| draft.starts_with(SPARE));
+        let old = catalog.get(&info.id).copied();
+        let is_wanted = old.is_some_and(|old| old != info && self.retained.is_wanted(old));
+        let old = old.filter(|_| is_wanted || draft.starts_with(SPARE));
         let cannot = [io::ErrorKind::Unsupported, io::ErrorKind::NotFound];
-        match old.map(|old| self.fs.exchange(draft, &name(info.id)).map(|()| old.bytes)) {
-            Some(Ok(bytes)) => _ = self.spares().insert(info.id, bytes),
+        let exchanged = old.map(|old| self.fs.exchange(draft, &name(info.id)).map(|()| old));
+        let is_kept = matches!(exchanged, Some(Ok(_)));
+        match exchanged {
+            Some(Ok(old)) if is_wanted => match self.fs.rename(draft, &retained::name(old)) {
+                Ok(()) => self.retained.on_replaced(old),
+                Err(error) if is_out_of_space(&error) => self.fs.remove(draft).map_err(fatal)?,
+                Err(error) => return Err(error),
+            },
+            Some(Ok(old)) => _ = self.spares().insert(info.id, old.bytes),
             Some(Err(error)) if !cannot.contains(&error.kind()) => return Err(error),
             _ => self.fs.rename(draft, &name(info.id))?,
         }
         catalog.insert(info.id, info);
         drop(catalog);
-        self.fs.sync_dir().map_err(fatal)
+        self.fs.sync_dir().map(|()| is_kept).map_err(fatal)
     }
 
     fn remove_if_present(&self, name: &str) -> io::Result<()> {

@@ -10,6 +10,8 @@
 //! high-water                the highest slot that has been durable, to notice a lost end
 //! sound                     an empty file, whose name is the verdict on the state
 //! spare-NAME                an old version of NAME, which its next version will overwrite
+//! retained-NAME-HASH        an old version of NAME, which a peer is copying
+//! spool-NUMBER              slots that came while this replica was copying
 //! ```
 //!
 //! One invariant holds at every instant: **the newest snapshot of each partition has every change
@@ -37,8 +39,10 @@ mod label;
 mod manifest;
 mod note;
 mod origin;
+mod retained;
 mod room;
 mod scrub;
+pub mod spool;
 pub mod state_hash;
 mod stream;
 mod verdict;

@@ -5,7 +5,7 @@ use std::io::{self, BufRead};
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::{Slot, codec};
 
-use super::{FileReader, files, journal};
+use super::{FileReader, files, journal, retained};
 use crate::{File, Fs};
 
 /// The room to write the largest file in `folder` again, and for the snapshots to grow by all that
@@ -18,6 +18,7 @@ pub fn room_to_checkpoint(folder: &impl Fs) -> io::Result<u64> {
         match name.as_str() {
             files::DRAFT | files::INCOMING => taken += bytes(),
             name if name.starts_with(files::SPARE) => taken += bytes(),
+            name if name.starts_with(retained::PREFIX) => taken += bytes(),
             name if files::parse(name).is_some() => largest = bytes().max(largest),
             name => segments.extend(journal::Name::parse(name).map(|it| (it.first, bytes()))),
         }

@@ -18,6 +18,7 @@ use gridlog_storage::checkpoint::Verdict;
 
 use crate::Setup;
 use crate::allocator::collect_own_pages;
+use crate::catch_up::spool::SpoolJob;
 use crate::checkpoint::checkpointer::Checkpointer;
 use crate::checkpoint::journal_writer::JournalWriter;
 use crate::job::{Event, Job, Outcome, Round};
@@ -88,6 +89,12 @@ enum Task {
     ReleaseMemory(Sender<()>),
 }
 
+/// What the journal's thread does between saves.
+enum JournalTask {
+    Answer(NodeId, Ticket, Question),
+    Spool(SpoolJob),
+}
+
 /// The task queue of each lane.
 type Queues = Arc<[Sender<Task>]>;
 
@@ -152,7 +159,11 @@ impl Threaded {
         let next_balance = Cell::new(Instant::now());
         let route = move |job| match job {
             Job::Run(round) => crew.start(round, &lanes, &next_balance),
-            Job::Answer { to, ticket, question } => _ = journal_writer.send((to, ticket, question)),
+            Job::Answer { to, ticket, question } => {
+                _ = journal_writer.send(JournalTask::Answer(to, ticket, question));
+            }
+            // The checkpointer's thread may be loading for minutes.
+            Job::Spool(job) => _ = journal_writer.send(JournalTask::Spool(job)),
             Job::Hold(hold) => *crew.journal_writer.hold.lock() = hold,
             Job::KeepJournalAfter(slots) => *crew.journal_writer.peers_durable.lock() = slots,
             // These two are rare, and must not wait behind a checkpoint.
@@ -347,10 +358,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         }
     }
 
-    fn run_journal_writer(
-        &self,
-        questions: Receiver<(NodeId, Ticket, Question)>,
-    ) -> io::Result<()> {
+    fn run_journal_writer(&self, tasks: Receiver<JournalTask>) -> io::Result<()> {
         let (mut last_save, mut next_save) = (Instant::now(), Instant::now());
         let mut answers_until = last_save;
         loop {
@@ -363,19 +371,29 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                     .for_each(|saved| self.emit(Event::Saved(saved)));
                 answers_until = Instant::now() + last_save.elapsed() / ANSWERS_SHARE_DIVISOR;
             }
-            match questions.recv_timeout(next_save.saturating_duration_since(Instant::now())) {
+            match tasks.recv_timeout(next_save.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
                     next_save = next_save.max(answers_until);
-                    let waiting = questions.try_iter().take(ANSWERS_BETWEEN_SAVES - 1);
-                    for (to, ticket, question) in std::iter::once(first).chain(waiting) {
-                        let answer = self.journal_writer.answer(question)?;
-                        self.emit(Event::Answered { to, ticket, answer });
-                    }
+                    let waiting = tasks.try_iter().take(ANSWERS_BETWEEN_SAVES - 1);
+                    std::iter::once(first)
+                        .chain(waiting)
+                        .try_for_each(|it| self.do_for_journal(it))?;
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.journal_writer.save().map(drop),
             }
         }
+    }
+
+    fn do_for_journal(&self, task: JournalTask) -> io::Result<()> {
+        let event = match task {
+            JournalTask::Answer(to, ticket, question) => {
+                Some(Event::Answered { to, ticket, answer: self.journal_writer.answer(question)? })
+            }
+            JournalTask::Spool(job) => job.run(&self.journal_writer)?,
+        };
+        event.into_iter().for_each(|event| self.emit(event));
+        Ok(())
     }
 
     /// Updates the estimate of the journal's growth rate, and returns the time until the next save.
