@@ -23,7 +23,7 @@ mod tenants;
 mod unserved;
 mod writing;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -31,6 +31,7 @@ use std::{io, thread};
 
 use foldhash::{HashMap, HashSet};
 
+use gridlog_flow::FairQueue;
 use gridlog_protocol::wire::message::Envelope;
 use gridlog_protocol::wire::trust::Trust;
 use gridlog_protocol::{ConnId, Cost, Membership, NodeId, Served};
@@ -51,6 +52,8 @@ pub use self::poller::Waker;
 use self::poller::{LISTENER, Poller, Readiness};
 use self::reading::{Buffers, Readable};
 use self::redials::Redials;
+use self::socket::Socket;
+use self::strangers::Source;
 use self::stream::Stream;
 use self::tenants::Tenants;
 use crate::handshake::Identity;
@@ -133,7 +136,9 @@ pub struct Endpoint {
 
     connections: Slab<Connection>,
     /// Oldest first.
-    strangers: BTreeSet<(Instant, Key)>,
+    strangers: BTreeMap<(Instant, Key), Source>,
+    /// Accepted sockets that wait for room among the strangers.
+    callers: FairQueue<Source, Socket>,
     clients: HashMap<ConnId, Key>,
     tenants: Tenants,
     serve_clients_at: Instant,
@@ -190,7 +195,8 @@ impl Endpoint {
             now,
             last_round: Duration::ZERO,
             connections: Slab::new(),
-            strangers: BTreeSet::new(),
+            strangers: BTreeMap::new(),
+            callers: FairQueue::default(),
             clients: HashMap::default(),
             tenants: Tenants::default(),
             serve_clients_at: now,
@@ -255,7 +261,13 @@ impl Endpoint {
         let is_idle = self.readable.is_empty() && self.notices.is_empty() && self.dirty.is_empty();
         let serve_at = (!self.tenants.waiting.is_empty()).then_some(self.serve_clients_at);
         let has_work = !is_idle || serve_at.is_some_and(|at| at <= self.now);
-        let own = [self.accept_at, self.sweep_at, serve_at, self.corking.next_end()];
+        let own = [
+            self.accept_at,
+            self.next_admission(),
+            self.sweep_at,
+            serve_at,
+            self.corking.next_end(),
+        ];
         let deadline = own.into_iter().chain([until, has_work.then_some(self.now)]).flatten().min();
         let ended = self.now + self.last_round;
         let pause = self.coalescing.pause(self.clients.len(), self.now, ended);

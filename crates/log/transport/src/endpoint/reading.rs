@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 
+use gridlog_flow::FairQueue;
 use gridlog_protocol::wire::trust::Trust;
 use gridlog_protocol::{Cost, price};
 
 use super::connection::{Key, Party};
 use super::hangup::Hangup;
 use super::links::Link;
+use super::strangers::Source;
 use super::{Endpoint, Handler};
 use crate::frame::FULL_BYTES;
 use crate::handshake::{Class, Rejection};
@@ -34,11 +36,27 @@ const SHARES: [Share; 3] = [
 /// The links and pending handshakes that have bytes to read. A key whose connection has gone is
 /// passed over.
 #[derive(Default)]
-pub struct Readable([VecDeque<Key>; SHARES.len()]);
+pub struct Readable {
+    links: [VecDeque<Key>; 2],
+    strangers: FairQueue<Source, Key>,
+}
 
 impl Readable {
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(VecDeque::is_empty)
+        self.links.iter().all(VecDeque::is_empty) && self.strangers.is_empty()
+    }
+
+    fn len(&self, share: usize) -> usize {
+        if share == STRANGERS { self.strangers.len() } else { self.links[share].len() }
+    }
+
+    fn pop(&mut self, share: usize) -> Option<Key> {
+        if share != STRANGERS {
+            return self.links[share].pop_front();
+        }
+        let (source, key) = self.strangers.pop(|_| true)?;
+        self.strangers.charge(source, price::HANDSHAKE_STEP);
+        Some(key)
     }
 }
 
@@ -55,10 +73,13 @@ impl Endpoint {
         let share = match self.connections[key].party {
             Party::Node(id) | Party::Callee(id) if id.class == Class::Urgent => URGENT_LINKS,
             Party::Node(_) | Party::Callee(_) => BULKY_LINKS,
-            Party::Stranger => STRANGERS,
+            Party::Stranger => {
+                let source = self.strangers.get(&(self.connections[key].since, key));
+                return self.readable.strangers.push(source.copied().flatten(), key);
+            }
             Party::Client(_) => return self.schedule(key),
         };
-        self.readable.0[share].push_back(key);
+        self.readable.links[share].push_back(key);
     }
 
     pub(super) fn read_round(&mut self, handler: &mut impl Handler) {
@@ -92,11 +113,11 @@ impl Endpoint {
     ) {
         let share = &SHARES[index];
         let enough = self.traffic.bytes_in + share.bytes as u64;
-        for _ in 0..share.sockets.min(most_sockets).min(self.readable.0[index].len()) {
+        for _ in 0..share.sockets.min(most_sockets).min(self.readable.len(index)) {
             if self.traffic.bytes_in >= enough {
                 break;
             }
-            let Some(key) = self.readable.0[index].pop_front() else { break };
+            let Some(key) = self.readable.pop(index) else { break };
             let wire = &mut buffers.wire[..share.bytes_each];
             if let Err(why) = self.read(key, wire, &mut buffers.plain, handler) {
                 self.close(key, why);

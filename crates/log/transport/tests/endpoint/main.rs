@@ -6,5 +6,6 @@ mod io_threads;
 mod links;
 mod memory;
 mod rights;
+mod strangers;
 mod tenants;
 mod tls;
