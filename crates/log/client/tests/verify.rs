@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridlog_cluster::Layout;
-use gridlog_log_client::admin::{Error, NodeReport, Survey, Verdict};
+use gridlog_log_client::admin::{Comparison, Error, NodeReport, Survey, Verdict};
 use gridlog_protocol::wire::frontend::Audit;
 use gridlog_protocol::wire::status::{ReplicaStatus, StateHash, Status};
 use gridlog_protocol::{Role, Slot};
@@ -116,4 +116,39 @@ fn digests_that_agree_count_only_if_every_replica_that_serves_has_passed_an_audi
     assert_eq!(with_last(Some(Audit::Failed("a bad bit".into()))), (false, true));
     assert_eq!(with_last(Some(Audit::Unable)), (false, false));
     assert_eq!(with_last(None), (false, false));
+}
+
+#[test]
+fn a_replica_that_lags_is_compared_with_what_its_peers_reported_earlier() {
+    for (state, agrees) in [(2, true), (9, false)] {
+        let mut comparison = Comparison::new(Slot(20));
+        let mut first = survey([Some(&[(20, 2)]), Some(&[(10, 1)]), None], false);
+        assert!(!comparison.judge(&mut first).is_final(&first));
+        let mut later = survey([Some(&[(30, 3)]), Some(&[(20, state)]), None], false);
+        let verdict = comparison.judge(&mut later);
+        assert!(verdict.is_final(&later));
+        assert_eq!((verdict.agrees(), verdict.differs()), (agrees, !agrees));
+    }
+}
+
+#[test]
+fn a_shard_stays_compared_unless_it_differs_or_another_replica_begins_to_serve() {
+    let (mut comparison, same): (_, &[_]) = (Comparison::new(Slot(20)), &[(20, 2)]);
+    let mut first = survey([Some(same), Some(same), None], true);
+    first.up().for_each(|(id, ..)| comparison.on_audit(id, Audit::Passed));
+    assert!(comparison.judge(&mut first).agrees());
+    assert!(comparison.judge(&mut survey([Some(same), None, None], true)).agrees());
+    assert!(!comparison.judge(&mut survey([Some(same); 3], true)).agrees());
+    assert!(
+        comparison.judge(&mut survey([Some(&[(30, 3)]), Some(&[(30, 4)]), None], true)).differs()
+    );
+}
+
+#[test]
+fn replicas_that_miss_one_survey_are_waited_for_if_their_shard_needs_them() {
+    let same: &[_] = &[(20, 2)];
+    for (second, is_final) in [(None, false), (Some(same), true)] {
+        let survey = survey([Some(same), second, None], false);
+        assert_eq!(Verdict::of(&survey, Slot(20)).is_final(&survey), is_final);
+    }
 }

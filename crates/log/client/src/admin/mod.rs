@@ -26,7 +26,7 @@ use self::line::Line;
 pub use self::line::ReplicaReader;
 pub use self::slow_hosts::SlowHost;
 pub use self::survey::{NodeReport, Survey, status, status_in_turns};
-pub use self::verify::{ShardVerdict, Verdict, verify};
+pub use self::verify::{Comparison, ShardVerdict, Verdict, verify};
 use crate::core::Directory;
 use crate::{ClusterWith, Failure, Routes};
 

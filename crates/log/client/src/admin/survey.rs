@@ -45,7 +45,16 @@ pub struct NodeReport {
 /// answers and no membership was known before, or if the cluster works under a membership that could
 /// not be fetched.
 pub async fn status(cluster: &ClusterWith<impl Routes>) -> Result<Survey, Error> {
-    let survey = status_in_turns(cluster, NODES_AT_ONCE).await?;
+    status_beside(cluster, 0).await
+}
+
+/// The same, for a caller that has `open` connections already.
+pub(super) async fn status_beside(
+    cluster: &ClusterWith<impl Routes>,
+    open: usize,
+) -> Result<Survey, Error> {
+    let at_once = NODES_AT_ONCE.saturating_sub(open).max(NODES_AT_ONCE / 4);
+    let survey = status_in_turns(cluster, at_once).await?;
     if survey.is_outdated() { Err(Error::Outdated) } else { Ok(survey) }
 }
 

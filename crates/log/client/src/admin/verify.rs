@@ -1,14 +1,18 @@
 //! Comparing the replicas' digests, and having each replica check its digests against what it holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use gridlog_protocol::wire::frontend::{Admin, Audit, Response};
-use gridlog_protocol::wire::status::{ReplicaStatus, StateHash};
-use gridlog_protocol::{NodeId, ShardId, Slot};
+use gridlog_protocol::wire::status::{ReplicaStatus, StateHash, Status};
+use gridlog_protocol::{Membership, NodeId, ShardId, Slot};
 use tokio::time::{Instant, sleep};
 
+use super::survey::status_beside;
 use super::{Error, PATIENCE, Survey, order, status};
 use crate::{ClusterWith, Routes};
 
@@ -58,42 +62,95 @@ pub async fn verify(
     let applied = replicas().map(|replica| replica.applied).max().unwrap_or_default();
     let gib = replicas().map(|replica| replica.state_bytes >> 30).max().unwrap_or_default();
     let deadline = began + timeout.into().unwrap_or(DEFAULT_TIMEOUT.mul_f64(1.0 + gib as f64));
-    let mut audits = BTreeMap::new();
+    let mut comparison = Comparison::new(applied);
+    let (mut asked, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
+    let mut has_asked = false;
     loop {
         // An audit that runs out of time is followed by one more survey.
         let is_late = Instant::now() >= deadline;
-        if !Verdict::of(&survey, applied).differs() {
-            audit(cluster, &survey, &mut audits, deadline).await?;
-        }
-        let verdict = Verdict::of(&survey, applied).with_audits(&survey, &audits);
-        if verdict.differs() || verdict.is_current() || is_late {
+        let verdict = comparison.judge(&mut survey);
+        let may_end = verdict.is_final(&survey) || is_late && has_asked;
+        if verdict.differs() || may_end && answers.is_empty() {
             return Ok(verdict);
         }
-        sleep(POLL).await;
-        survey = status(cluster).await?;
+        if !is_late || !has_asked {
+            let due = serving(&survey).filter(|&id| asked.insert(id));
+            answers.extend(due.map(|id| audit(cluster, survey.membership.clone(), id, deadline)));
+            has_asked = true;
+        }
+        // Surveys go on during the audits, which may take longer than a replica remembers a digest.
+        let open = answers.len();
+        let mut next = pin!(sleep(POLL).then(|()| status_beside(cluster, open)));
+        survey = loop {
+            tokio::select! {
+                survey = &mut next => break survey?,
+                Some((id, answer)) = answers.next() => match answer? {
+                    Audit::Unable => _ = asked.remove(&id),
+                    audit => comparison.on_audit(id, audit),
+                },
+            }
+        };
     }
 }
 
-/// Asks each replica that serves, unless it has passed already.
 async fn audit(
     cluster: &ClusterWith<impl Routes>,
-    survey: &Survey,
-    audits: &mut BTreeMap<NodeId, Audit>,
+    membership: Arc<Membership>,
+    id: NodeId,
     deadline: Instant,
-) -> Result<(), Error> {
+) -> (NodeId, Result<Audit, Error>) {
     let timeout = deadline.saturating_duration_since(Instant::now()).max(PATIENCE);
-    let due = serving(survey).filter(|id| audits.get(id) != Some(&Audit::Passed));
-    let ask = |id| async move {
-        (id, order(cluster, &survey.membership, id, Admin::Audit, timeout).await)
+    let audit = match order(cluster, &membership, id, Admin::Audit, timeout).await {
+        Ok(Response::Audited { audit, .. }) => Ok(audit),
+        Err(error @ Error::Refused(_)) => Err(error),
+        _ => Ok(Audit::Unable),
     };
-    for (id, answer) in join_all(due.map(ask)).await {
-        match answer {
-            Ok(Response::Audited { audit, .. }) => _ = audits.insert(id, audit),
-            Err(error @ Error::Refused(_)) => return Err(error),
-            _ => {}
-        }
+    (id, audit)
+}
+
+/// What a series of surveys has shown.
+///
+/// A replica reports only its latest digests, so one that lags is compared with what its peers reported
+/// earlier. And in a large cluster, no one survey finds every shard ready at once.
+pub struct Comparison {
+    applied: Slot,
+    state_hashes: BTreeMap<NodeId, BTreeMap<Slot, StateHash>>,
+    audits: BTreeMap<NodeId, Audit>,
+    /// The shards that have been found to agree, at or past `applied`.
+    agreed: BTreeMap<ShardId, ShardVerdict>,
+}
+
+impl Comparison {
+    pub fn new(applied: Slot) -> Comparison {
+        let (state_hashes, audits, agreed) = Default::default();
+        Comparison { applied, state_hashes, audits, agreed }
     }
-    Ok(())
+
+    pub fn on_audit(&mut self, replica: NodeId, audit: Audit) {
+        self.audits.insert(replica, audit);
+    }
+
+    /// Adds the earlier digests to `survey`, and returns the verdict so far.
+    pub fn judge(&mut self, survey: &mut Survey) -> Verdict {
+        for (&id, node) in &mut survey.nodes {
+            if let Ok(Status { replica: Some(replica), .. }) = &mut node.status {
+                let known = self.state_hashes.entry(id).or_default();
+                known.extend(replica.state_hashes.iter().map(|&it| (it.slot, it)));
+                replica.state_hashes = known.values().copied().collect();
+            }
+        }
+        let mut verdict = Verdict::of(survey, self.applied).with_audits(survey, &self.audits);
+        for shard in verdict.shards.iter_mut().filter(|it| !it.differs()) {
+            if shard.was_compared() && shard.is_current(self.applied) {
+                self.agreed.insert(shard.shard, shard.clone());
+            } else if let Some(earlier) = self.agreed.get(&shard.shard)
+                && shard.unchecked.iter().all(|name| earlier.includes(name))
+            {
+                *shard = earlier.clone();
+            }
+        }
+        verdict
+    }
 }
 
 fn serving(survey: &Survey) -> impl Iterator<Item = NodeId> {
@@ -147,11 +204,16 @@ impl Verdict {
 
     /// Whether every live replica took part, at or past [`applied`](Self::applied).
     pub fn is_current(&self) -> bool {
-        self.shards.iter().all(|shard| {
-            let is_dead = shard.state_hashes.is_empty();
-            let is_whole = shard.behind.is_empty() && shard.unchecked.is_empty();
-            is_whole && (is_dead || shard.slot() >= Some(self.applied))
-        })
+        self.shards.iter().all(|shard| shard.is_current(self.applied))
+    }
+
+    /// Whether there is nothing to wait for. A replica that did not answer `survey` in time may only be busy.
+    pub fn is_final(&self, survey: &Survey) -> bool {
+        let late = || survey.nodes.values().filter(|it| matches!(it.status, Err(Error::TimedOut)));
+        let is_settled = |shard: &ShardVerdict| {
+            shard.was_compared() || late().all(|it| it.member.shard != Some(shard.shard))
+        };
+        self.differs() || self.is_current() && self.shards.iter().all(is_settled)
     }
 }
 
@@ -197,6 +259,16 @@ impl ShardVerdict {
             down,
             state_hashes,
         }
+    }
+
+    fn is_current(&self, applied: Slot) -> bool {
+        let is_dead = self.state_hashes.is_empty();
+        let is_whole = self.behind.is_empty() && self.unchecked.is_empty();
+        is_whole && (is_dead || self.slot() >= Some(applied))
+    }
+
+    fn includes(&self, replica: &str) -> bool {
+        self.state_hashes.iter().any(|(name, _)| name == replica)
     }
 
     pub fn slot(&self) -> Option<Slot> {
