@@ -6,4 +6,6 @@
 
 **Cause.** A batcher gave one distance for all shards. One dead shard put every batcher out of reach, so none looked nearer than the sidecar.
 
-**Fix.** We undid that fix. A distance that grows with the number of lost shards might allow both.
+**Fix.** We undid that fix. [A later one](dead-shard-empties-the-sidecars.md) counts the lost shards, and mends both.
+
+**Test.** The fault case of this name.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_protocol::peers::OUT_OF_REACH;
+use gridlog_protocol::peers::{Distance, OUT_OF_REACH};
 use gridlog_protocol::wire::frontend::{
     MAX_COMMAND_BYTES, MAX_REQUEST_FRAME_BYTES, Request, Welcome,
 };
@@ -160,6 +160,7 @@ impl Link {
 
     /// A node may also send a welcome unasked, to send its clients away.
     pub(super) fn on_welcome(&mut self, tag: Tag, welcome: Welcome, slow: Duration, now: Time) {
+        let before = Distance::from(self.distance());
         self.welcome = Some(welcome);
         if tag == NO_TAG && std::mem::take(&mut self.awaits_pong) {
             (self.answered, self.round_trip) = (now, now.since(self.pinged));
@@ -167,8 +168,10 @@ impl Link {
             // A sidecar is slow when its host is short of CPU, and TCP would only take more of that.
             let is_slow = self.round_trip > slow && !self.is_local;
             self.slow_pongs = if is_slow { self.slow_pongs + 1 } else { 0 };
-            self.distant_since =
-                (self.distance() > slow).then(|| self.distant_since.unwrap_or(now));
+            let has_second_fault = before.lost_parts > 0
+                && Distance::from(self.distance()).is_much_further_than(before, slow);
+            let since = self.distant_since.filter(|_| !has_second_fault).unwrap_or(now);
+            self.distant_since = (self.distance() > slow).then_some(since);
             if self.distance() >= OUT_OF_REACH {
                 self.last_cut_off = now;
             }

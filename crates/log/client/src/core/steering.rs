@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_flow::{Backoff, jittered};
+use gridlog_protocol::peers::Distance;
 use gridlog_protocol::wire::frontend::Welcome;
 use gridlog_protocol::{NodeId, Placement, Role, Tag, Time};
 use rand::rngs::SmallRng;
@@ -182,7 +183,12 @@ impl Steering {
         let Some(link) = self.link(id) else { return };
         let is_news = link.welcome.is_none_or(|before| before.epoch != welcome.epoch);
         let address = is_news.then(|| link.address().to_owned());
+        let distant_since = link.distant_since;
         link.on_welcome(tag, welcome, slow, now);
+        // That no other batcher was nearer says nothing of a new fault.
+        if link.distant_since != distant_since && self.batcher().is_some_and(|it| it.id() == id) {
+            self.no_nearer = (0, Time(0));
+        }
         address.iter().for_each(|it| self.scout.directory.note_epoch(it, welcome.epoch));
     }
 
@@ -237,7 +243,7 @@ impl Steering {
     }
 
     fn slow(&self) -> Duration {
-        self.patience / 4
+        Distance::near(self.patience)
     }
 
     fn silence(&self) -> Duration {
@@ -499,7 +505,9 @@ impl Steering {
     fn is_improvement(&self, candidate: &Pair, motive: Motive) -> bool {
         let present = self.active.as_ref().map(Pair::round_trip).unwrap_or_default();
         let distance = self.active.as_ref().map(|it| it.batcher.distance()).unwrap_or_default();
-        let is_much_further = |one: Duration, other: Duration| one > self.slow().max(other * 2);
+        let is_much_further = |one: Duration, other: Duration| {
+            Distance::from(one).is_much_further_than(other.into(), self.slow())
+        };
         // A candidate's first round trip includes connecting, so it counts about double.
         match motive {
             Motive::Lost | Motive::Silent => true,

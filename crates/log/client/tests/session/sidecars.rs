@@ -168,3 +168,15 @@ fn it_finds_its_own_sidecar_among_listeners_that_take_the_others_names() {
         assert_eq!(world.batcher(), sidecar);
     }
 }
+
+#[test]
+fn it_leaves_a_sidecar_at_once_that_has_lost_one_shard_more_than_the_other_batchers() {
+    for (mut world, sidecar) in worlds() {
+        world.set_all(Health::Lacking(2));
+        world.read_for(60_000);
+        assert_eq!(world.batcher(), sidecar);
+        world.health.insert(sidecar, Health::Lacking(3));
+        world.read_for(1_500);
+        assert_ne!(world.batcher(), sidecar);
+    }
+}

@@ -35,6 +35,8 @@ pub enum Health {
     Distant(u64),
     /// It is cut off from large messages, so no result comes. Batchers report it as a second away.
     Lagging,
+    /// It serves, but reports that this many shards are out of its reach.
+    Lacking(u32),
 }
 
 /// What becomes of a read or a write.
@@ -414,6 +416,7 @@ impl World {
         let distance = |node| match self.health_of(node) {
             Health::Distant(ms) => Duration::from_millis(ms),
             Health::Lagging => Duration::from_secs(1),
+            Health::Lacking(shards) => gridlog_protocol::peers::OUT_OF_REACH * shards,
             _ => Duration::ZERO,
         };
         let welcome = Welcome {

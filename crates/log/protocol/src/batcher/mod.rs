@@ -274,7 +274,8 @@ impl Batcher {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.release_held(cx);
-        self.shards.poll(&mut self.admission, cx);
+        let log = |cx: &Context| distance_from_log(&self.writes, &self.reads, cx);
+        self.shards.poll(log, &mut self.admission, cx);
         self.writes.poll(&mut self.shards, &mut self.admission, cx);
         self.reads.poll(&self.shards, &mut self.writes.proxies, cx);
         self.reads.hedges.poll(&mut self.shards, cx);
@@ -292,10 +293,9 @@ impl Batcher {
         }));
     }
 
-    /// Its distance from the furthest part of the cluster that a client of `unbatcher` needs.
+    /// Its [distance](crate::peers::Distance) from the parts of the cluster that a client of `unbatcher` needs.
     pub fn distance(&self, unbatcher: Option<NodeId>, cx: &Context) -> Duration {
-        let log = self.writes.proxies.nearest(cx).max(self.reads.acceptors.to_read_quorum(cx));
-        log.max(self.shards.distance(unbatcher, cx))
+        self.shards.distance(distance_from_log(&self.writes, &self.reads, cx), unbatcher, cx)
     }
 
     /// Whether it uses one [home replica](home) of each shard.
@@ -311,6 +311,10 @@ impl Batcher {
     pub fn is_cut_off(&self, cx: &Context) -> bool {
         self.writes.proxies.is_down(cx) || self.shards.are_all_down(cx) || self.reads.is_cut_off(cx)
     }
+}
+
+fn distance_from_log(writes: &Writes, reads: &Reads, cx: &Context) -> Duration {
+    writes.proxies.nearest(cx).max(reads.acceptors.to_read_quorum(cx))
 }
 
 /// Whether answers may be sent to that node. Otherwise a client could have replicas flood an

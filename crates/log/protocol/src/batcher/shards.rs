@@ -8,13 +8,13 @@ use gridlog_flow::{Cost, RetryBudget, Shares};
 use super::admission::{Admission, Resource, Transit};
 use super::fan_in::FanIn;
 use super::home::{Home, Rank};
-use crate::peers::{DOWN, OUT_OF_REACH, Pool, keeps_up};
+use crate::peers::{DOWN, Distance, OUT_OF_REACH, Pool, keeps_up};
 
 use crate::wire::builder::MAX_COPIES_BYTES;
 use crate::wire::frontend::Refusal;
 use crate::wire::grant::{Grant, Unfinished};
 use crate::wire::message::{Message, ToReplica};
-use crate::{Context, NodeId, PartitionId, Role, ShardId, Time, timeouts};
+use crate::{Context, LogFormat, NodeId, PartitionId, Role, ShardId, Time, timeouts};
 
 /// How many partitions' shards are remembered. The placement keeps its pinned partitions in a tree,
 /// and searching that for each request took a twentieth of a batcher's time.
@@ -39,6 +39,9 @@ pub(super) struct Shards {
     /// Together these are no more than the first windows of a few batchers.
     least_window_share: f64,
     pub have_homes: bool,
+    /// Whether sidecars' clients may come to this batcher. Before format 5 it must not report a shard that
+    /// it has no use for, since a sidecar may report only one however many it has lost.
+    backs_up_sidecars: bool,
     /// For [doubts](super::home) about homes that are slow.
     doubts: RetryBudget,
     last_pong: Time,
@@ -220,6 +223,9 @@ impl Shards {
             picked: Vec::new(),
             least_window_share: cx.settings.fan_out as f64 / 2.0 / batchers as f64,
             have_homes: rank.is_some(),
+            backs_up_sidecars: count(Role::Sidecar) > 0
+                && !cx.membership.has_role(cx.me, Role::Sidecar)
+                && cx.membership.format >= LogFormat::V5,
             doubts: RetryBudget::new(DOUBTS_AT_ONCE),
             last_pong: cx.now,
             fan_in: FanIn::new(cx),
@@ -339,12 +345,13 @@ impl Shards {
             || are_down.all(|it| it)
     }
 
-    /// The distance to the furthest shard for a client of `unbatcher`, by way of its nearest replica.
+    /// The batcher's distance for a client of `unbatcher`, given that from the `log`. Each shard is
+    /// reached by way of its nearest replica.
     ///
     /// Among hundreds of links that are seldom used, one is always slow. If that sent clients away, they
     /// would all crowd onto the few batchers that are no sidecars. So where shards have homes, the median
-    /// counts, unless one has long been down.
-    pub fn distance(&self, unbatcher: Option<NodeId>, cx: &Context) -> Duration {
+    /// counts, beside the shards that have long been down.
+    pub fn distance(&self, log: Duration, unbatcher: Option<NodeId>, cx: &Context) -> Duration {
         let to_shard = |Shard { replicas, distances, .. }: &Shard| {
             let onward =
                 |node| distances.get(&node).map(|it| it.onward(|it| Some(it) == unbatcher));
@@ -353,17 +360,41 @@ impl Shards {
         };
         let all = self.shards.iter().flatten();
         if !self.have_homes {
-            return all.filter_map(to_shard).max().unwrap_or_default();
+            return Distance::to_all(all.filter_map(to_shard).chain([log])).into();
         }
         let is_old = |at| cx.now.since(at) > timeouts::lasting_shard_outage(cx);
-        if all.clone().any(|shard| shard.down_since.is_some_and(is_old)) {
-            return OUT_OF_REACH;
-        }
         let if_in_use =
             |it: &Shard| it.reported.filter(|&at| !is_old(at)).and_then(|_| to_shard(it));
-        let mut distances = Vec::from_iter(all.map(|it| if_in_use(it).unwrap_or_default()));
-        let middle = distances.len() / 2;
-        *distances.select_nth_unstable(middle).1
+        let up = all.clone().filter(|it| it.is_up);
+        let mut distances = Vec::from_iter(up.map(|it| if_in_use(it).unwrap_or_default()));
+        distances.sort_unstable();
+        let usual = [log, distances.get(distances.len() / 2).copied().unwrap_or_default()];
+        // A sidecar that is otherwise well gives the batchers behind it time to find the same outage.
+        let is_hasty = self.backs_up_sidecars
+            || usual.iter().any(|&it| it > timeouts::near(cx))
+            || distances.len() * 2 <= all.clone().count();
+        let lost = all.filter(|it| it.down_since.is_some_and(is_old) || is_hasty && !it.is_up);
+        Distance::to_all(lost.map(|_| OUT_OF_REACH).chain(usual)).into()
+    }
+
+    /// Has a report sent to the shards that have long gone without one, if clients may be comparing this
+    /// batcher with another. It would otherwise seem to reach an unused shard that is down.
+    fn probe(&mut self, log: impl FnOnce(&Context) -> Duration, cx: &Context) {
+        if !self.have_homes || cx.membership.format < LogFormat::V5 {
+            return;
+        }
+        let has_outage = self.shards.iter().flatten().any(|it| it.down_since.is_some());
+        let is_distant = || self.distance(log(cx), None, cx) > Distance::near(cx.settings.patience);
+        if self.backs_up_sidecars || has_outage || is_distant() {
+            let is_old = |at| cx.now.since(at) > timeouts::lasting_shard_outage(cx) / 2;
+            // Thousands of sidecars must not all open their links at once.
+            let most = if self.backs_up_sidecars { usize::MAX } else { 1 };
+            let all = self.shards.iter_mut().flatten();
+            let mut due = Vec::from_iter(all.filter(|it| it.reported.is_none_or(is_old)));
+            due.sort_by_key(|it| it.reported);
+            due.into_iter().take(most).for_each(|it| it.asked_for = true);
+            self.needs_review = true;
+        }
     }
 
     /// Takes a replica's distances from the `log` and from its distant `unbatchers`. One batch holds
@@ -438,9 +469,18 @@ impl Shards {
         }
     }
 
-    pub fn poll(&mut self, admission: &mut Admission, cx: &mut Context) {
+    /// `log` gives the batcher's distance from the log.
+    pub fn poll(
+        &mut self,
+        log: impl FnOnce(&Context) -> Duration,
+        admission: &mut Admission,
+        cx: &mut Context,
+    ) {
         let is_review = cx.every(&mut self.next_review, timeouts::shard_review_period(cx));
         self.needs_review &= !is_review;
+        if is_review {
+            self.probe(log, cx);
+        }
         for (id, shard) in (0..).map(ShardId).zip(&mut self.shards) {
             let (resource, is_pressed) =
                 (Resource::Shard(id), admission.is_pressed(Resource::Shard(id)));

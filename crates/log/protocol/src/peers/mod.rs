@@ -13,6 +13,7 @@
 //! A link that loses or delays large messages adds its *lag* to both the distance and the delay.
 
 mod average;
+mod distance;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use self::average::Average;
+pub use self::distance::Distance;
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::wire::message::Message;
 use crate::{Context, NodeId, Role, Time, timeouts};

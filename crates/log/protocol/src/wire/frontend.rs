@@ -277,7 +277,7 @@ pub struct Welcome {
     pub redirect: Option<NodeId>,
     /// The node is stopping, or cannot reach the rest of the cluster: send new requests elsewhere.
     pub leave: bool,
-    /// A batcher's [distance](crate::peers) from the furthest part of the cluster that requests need.
+    /// A batcher's [distance](crate::peers::Distance) from the parts of the cluster that requests need.
     /// A client moves to a batcher that is much nearer.
     pub distance: Duration,
     /// The same if the results go to the unbatcher that the client named.

@@ -1,7 +1,9 @@
 //! Relays, gathered watermarks and home replicas. Whichever of them fails costs only time.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use gridlog_protocol::peers::Distance;
 use gridlog_protocol::wire::fan_out::FanOut;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::message::{Message, ToBatcher, ToLeader, ToProxy};
@@ -396,5 +398,60 @@ fn a_relay_behind_a_slow_link_is_passed_over_for_as_long_as_that_lasts() {
             write_for_ms(&mut c, 20, "x");
             assert!(c.applied("r3") >= last, "with a delay of {delay_ms} ms");
         }
+    }
+}
+
+/// `b2` is a sidecar, whose clients use only shard 0. `b1` is idle.
+fn with_a_sidecar(shards: u16) -> Cluster {
+    let mut c = Cluster::new(Shape { has_sidecar: true, shards, ..LARGE });
+    c.run_ms(1000);
+    c
+}
+
+/// Whether the sidecar's clients would move to `b1`.
+fn is_sidecar_left(c: &mut Cluster) -> bool {
+    let [other, own] = ["b1", "b2"].map(|it| Distance::from(c.welcome(it).distance));
+    own.is_much_further_than(other, Duration::from_millis(25))
+}
+
+#[test]
+fn a_shard_that_is_down_for_all_batchers_never_sends_a_sidecars_clients_away() {
+    for lost in ["* > r1,r2", "* > r1,r2,r3,r4"] {
+        let mut c = with_a_sidecar(5);
+        c.lose(lost);
+        for _ in 0..100 {
+            read_for_ms(&mut c, 100);
+            assert!(!is_sidecar_left(&mut c), "with {lost} lost");
+        }
+    }
+}
+
+#[test]
+fn clients_leave_a_sidecar_that_is_cut_from_their_shard_although_another_is_down_for_all() {
+    for plays_large in [true, false] {
+        let mut c = Cluster::new(Shape { has_sidecar: true, shards: 5, plays_large, ..LARGE });
+        c.lose("* > r3,r4");
+        read_for_ms(&mut c, 5000);
+        assert!(!is_sidecar_left(&mut c));
+        c.lose("b2 > r1,r2");
+        read_for_ms(&mut c, 4500);
+        assert!(is_sidecar_left(&mut c), "{plays_large}");
+    }
+}
+
+#[test]
+fn clients_leave_a_sidecar_that_is_far_from_the_log_although_a_shard_is_down_for_all() {
+    // A slow link stretches all the sidecar's timeouts.
+    for (is_cut, within_ms) in [(true, 2500), (false, 30_000)] {
+        let mut c = with_a_sidecar(3);
+        c.lose("* > r3,r4");
+        read_for_ms(&mut c, 5000);
+        if is_cut {
+            c.lose("b2 > p")
+        } else {
+            c.delay("b2 > p", 200)
+        }
+        read_for_ms(&mut c, within_ms);
+        assert!(is_sidecar_left(&mut c), "{is_cut}: {:?}", c.welcome("b2").distance);
     }
 }
