@@ -296,7 +296,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         self.journal_writer
             .files
             .set_recycling(has_room, &mut |bytes| pace(bytes, Haste::Leading(0)))?;
-        self.journal_writer.fit_retained(&mut |_| pace(0, Haste::Utmost))?;
+        self.journal_writer.fit_retained(false, &mut |_| pace(0, Haste::Utmost))?;
         self.has_saved_busy = !self.has_saved_busy && self.save_busy_partition(pace)?;
         if self.has_saved_busy {
             return Ok(Step::Wrote);
@@ -325,6 +325,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             // writing that one first makes room.
             Err(error) if is_out_of_space(&error) => {
                 self.replay_bytes += std::mem::take(&mut self.earlier_replay_bytes);
+                self.journal_writer.fit_retained(true, pace)?;
                 return self.scrub().map(|()| Step::DiskFull);
             }
             Err(error) => return Err(error),

@@ -239,11 +239,12 @@ impl<F: Fs> JournalWriter<F> {
 
     /// Frees the replaced files that no peer is copying any more, or that there is no room for. They may
     /// borrow half of the backlog's memory, which a disk that is too full for a journal has little use for.
-    pub fn fit_retained(&self, pace: Pace) -> io::Result<()> {
+    pub fn fit_retained(&self, is_disk_full: bool, pace: Pace) -> io::Result<()> {
         if !self.are_snapshots_held() {
             return self.files.release_retained(pace);
         }
-        self.files.fit_retained(self.room_bytes()?, self.tuning.backlog_bytes as u64 / 2, pace)
+        let free_bytes = if is_disk_full { 0 } else { self.free_beside_a_rewrite()? };
+        self.files.fit_retained(free_bytes, self.tuning.backlog_bytes as u64 / 2, pace)
     }
 
     /// Whether the disk can keep a spare of every file and still leave plenty for the journal. A
@@ -258,8 +259,12 @@ impl<F: Fs> JournalWriter<F> {
     /// How much is free beyond the room to rewrite the largest file. The journal and the growth of
     /// the snapshots share it.
     pub fn room_bytes(&self) -> io::Result<u64> {
+        Ok(self.free_beside_a_rewrite()?.saturating_sub(self.tuning.reserve_bytes))
+    }
+
+    fn free_beside_a_rewrite(&self) -> io::Result<u64> {
         let largest = self.files.list().iter().map(|file| file.bytes).max().unwrap_or(0);
-        let wanted = largest.saturating_sub(self.files.surplus_bytes()) + self.tuning.reserve_bytes;
+        let wanted = largest.saturating_sub(self.files.surplus_bytes());
         Ok(self.fs.free_bytes()?.saturating_sub(wanted))
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_kv::Op;
+use gridlog_kv::{Op, partition_of};
 use gridlog_protocol::wire::catch_up::Question;
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::{LogFormat, Note};
@@ -198,6 +198,23 @@ fn the_spool_leaves_room_for_the_copy() {
     });
     assert!(!files_named(&shard, 0, "spool-").is_empty());
     assert_ends_cleanly(&mut shard);
+}
+
+#[test]
+fn retained_files_give_way_to_a_snapshot_that_has_grown() {
+    let mut shard = copying_a_large_file();
+    let large = format!("retained-image-{:05}", partition_of(b"large").0);
+    write_until(&mut shard, |shard| !files_named(shard, 1, &large).is_empty());
+    shard.run_for(Duration::from_secs(1));
+    let names = files_named(&shard, 1, "").into_iter();
+    let lasting = names.filter(|it| !it.starts_with("journal-") && !it.starts_with("spare-"));
+    let sizes = lasting.map(|it| shard.nodes[1].fs.read_file(&it).unwrap().unwrap().len() as u64);
+    shard.nodes[1].fs.set_capacity(Some(sizes.sum::<u64>() + 990_000));
+    for key in (0..u32::MAX).map(u32::to_le_bytes).filter(|it| partition_of(it).0 == 1).take(10) {
+        shard.log.write(Op::Put { key: &key, value: &[0; 100_000] });
+    }
+    shard.run_until(|shard| shard.replica(1).durable == shard.log.end());
+    assert_eq!(shard.count(0, Note::Rebuilds), 0, "the checkpoint waited for the copy");
 }
 
 #[test]
