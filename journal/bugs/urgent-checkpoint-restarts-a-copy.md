@@ -25,6 +25,9 @@ That left two ways to fail. The learner buffers at most 128 MiB, which is 6 s of
 
 No timeout or setting was added. Sending fewer state hashes might have passed the old test, whose link they fill, but would not help a file that is slow to copy.
 
+**On real processes,** [a script](tests/urgent-checkpoint-restarts-a-copy.py) copies 47 MiB at 5 MB a second from peers with 50 MiB free, under 40,000 writes a second. Before, the copy was restarted 71 times in 90 s, and never ended.
+Our first version failed too, though it passed every other test: it left the journal's reserve alone, and a disk that is too full for a journal has nothing else. With half of the reserve, the replica served after 17 and 15 s.
+
 **What is still open.** A file fails as before if it fits neither in that memory (4 to 64 MiB) nor in half of the source's free space, and takes longer to copy than the source takes between checkpoints. The source then has room for
 the current version and the next, and a third can stay only if checkpoints stop. That would stop the trimming of the log for as long as the slowest copier likes, so we left it. A file system that cannot exchange two names retains nothing.
 A slot that the copier never receives costs one more copy.

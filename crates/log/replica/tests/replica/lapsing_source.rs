@@ -201,20 +201,18 @@ fn the_spool_leaves_room_for_the_copy() {
 }
 
 #[test]
-fn retained_files_give_way_to_a_snapshot_that_has_grown() {
+fn retained_files_give_way_to_a_checkpoint_that_does_not_fit() {
     let mut shard = copying_a_large_file();
     let large = format!("retained-image-{:05}", partition_of(b"large").0);
     write_until(&mut shard, |shard| !files_named(shard, 1, &large).is_empty());
-    shard.run_for(Duration::from_secs(1));
-    let names = files_named(&shard, 1, "").into_iter();
-    let lasting = names.filter(|it| !it.starts_with("journal-") && !it.starts_with("spare-"));
-    let sizes = lasting.map(|it| shard.nodes[1].fs.read_file(&it).unwrap().unwrap().len() as u64);
-    shard.nodes[1].fs.set_capacity(Some(sizes.sum::<u64>() + 990_000));
-    for key in (0..u32::MAX).map(u32::to_le_bytes).filter(|it| partition_of(it).0 == 1).take(10) {
+    shard.nodes[1].fs.set_capacity(Some(shard.nodes[1].fs.used_bytes() + 100_000));
+    shard.run_for(Duration::from_millis(500));
+    assert!(!files_named(&shard, 1, &large).is_empty());
+    for key in (0..u32::MAX).map(u32::to_le_bytes).filter(|it| partition_of(it).0 == 1).take(30) {
         shard.log.write(Op::Put { key: &key, value: &[0; 100_000] });
     }
-    shard.run_until(|shard| shard.replica(1).durable == shard.log.end());
-    assert_eq!(shard.count(0, Note::Rebuilds), 0, "the checkpoint waited for the copy");
+    shard.run_for(Duration::from_millis(500));
+    assert_eq!((files_named(&shard, 1, &large).len(), shard.count(0, Note::Rebuilds)), (0, 0));
 }
 
 #[test]
