@@ -15,7 +15,7 @@ A shard's verdict is reopened if it differs later, or if a replica that was not 
 
 A longer history in each replica would have made every status and every exchange of hashes larger, and would still have had a limit.
 
-**Tests.** The last three in `client/tests/verify.rs`.
+**Tests.** The last four in `client/tests/verify.rs`.
 
 **What it cannot do.** A replica that does not reach that slot within the timeout is still not compared. The runs at full size were not repeated.
 

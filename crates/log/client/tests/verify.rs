@@ -152,3 +152,11 @@ fn replicas_that_miss_one_survey_are_waited_for_if_their_shard_needs_them() {
         assert_eq!(Verdict::of(&survey, Slot(20)).is_final(&survey), is_final);
     }
 }
+
+#[test]
+fn a_failed_audit_counts_although_the_replica_has_stopped_serving_to_load_its_disk() {
+    let (mut comparison, mut survey) =
+        (Comparison::new(Slot(20)), survey([Some(&[(20, 2)]); 3], false));
+    comparison.on_audit(survey.up().next().unwrap().0, Audit::Failed("partition 1".into()));
+    assert!(comparison.judge(&mut survey).differs());
+}

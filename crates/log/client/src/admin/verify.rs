@@ -13,7 +13,7 @@ use gridlog_protocol::{Membership, NodeId, ShardId, Slot};
 use tokio::time::{Instant, sleep};
 
 use super::survey::status_beside;
-use super::{Error, PATIENCE, Survey, order, status};
+use super::{Error, NodeReport, PATIENCE, Survey, order, status};
 use crate::{ClusterWith, Routes};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -172,15 +172,15 @@ impl Verdict {
         if self.differs() {
             return self;
         }
-        for id in serving(survey) {
-            let member = &survey.nodes[&id].member;
+        let serving = BTreeSet::from_iter(serving(survey));
+        for (&id, NodeReport { member, .. }) in &survey.nodes {
             for shard in self.shards.iter_mut().filter(|it| Some(it.shard) == member.shard) {
                 match audits.get(&id) {
                     Some(Audit::Passed) => {}
                     Some(Audit::Failed(why)) => {
                         shard.altered.push((member.name.clone(), why.clone()));
                     }
-                    _ if shard.unchecked.contains(&member.name) => {}
+                    _ if !serving.contains(&id) || shard.unchecked.contains(&member.name) => {}
                     _ => shard.unchecked.push(member.name.clone()),
                 }
             }
