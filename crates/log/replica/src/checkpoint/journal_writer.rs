@@ -146,7 +146,8 @@ impl<F: Fs> JournalWriter<F> {
         backlog.hash = hashes.last().copied().or(backlog.hash);
         let first_log = || slots.iter().find_map(|(_, value)| LogId::beginning_with(value.stamp));
         backlog.log = backlog.log.or_else(first_log);
-        if backlog.bytes < self.tuning.backlog_bytes {
+        if backlog.bytes + (self.files.retained_memory_bytes() as usize) < self.tuning.backlog_bytes
+        {
             backlog.bytes += slots.iter().map(|(_, value)| value.size_bytes()).sum::<usize>();
             backlog.slots.extend_from_slice(slots);
         }
@@ -236,6 +237,16 @@ impl<F: Fs> JournalWriter<F> {
         *self.hold.lock() == Hold::Everything
     }
 
+    /// Frees the replaced files that no peer is copying any more, or that there is no room for. They may
+    /// borrow half of the backlog's memory, which a disk that is too full for a journal has little use for.
+    pub fn fit_retained(&self, is_disk_full: bool, pace: Pace) -> io::Result<()> {
+        if !self.are_snapshots_held() {
+            return self.files.release_retained(pace);
+        }
+        let free_bytes = if is_disk_full { 0 } else { self.free_beside_a_rewrite()? };
+        self.files.fit_retained(free_bytes, self.tuning.backlog_bytes as u64 / 2, pace)
+    }
+
     /// Whether the disk can keep a spare of every file and still leave plenty for the journal. A
     /// repair keeps none, since a damaged file must not be written over.
     pub fn has_room_for_spares(&self) -> io::Result<bool> {
@@ -248,8 +259,12 @@ impl<F: Fs> JournalWriter<F> {
     /// How much is free beyond the room to rewrite the largest file. The journal and the growth of
     /// the snapshots share it.
     pub fn room_bytes(&self) -> io::Result<u64> {
+        Ok(self.free_beside_a_rewrite()?.saturating_sub(self.tuning.reserve_bytes))
+    }
+
+    fn free_beside_a_rewrite(&self) -> io::Result<u64> {
         let largest = self.files.list().iter().map(|file| file.bytes).max().unwrap_or(0);
-        let wanted = largest.saturating_sub(self.files.surplus_bytes()) + self.tuning.reserve_bytes;
+        let wanted = largest.saturating_sub(self.files.surplus_bytes());
         Ok(self.fs.free_bytes()?.saturating_sub(wanted))
     }
 
@@ -348,6 +363,15 @@ impl<F: Fs> JournalWriter<F> {
         };
         Ok(match question {
             Question::Checkpoint => checkpoint(),
+            Question::RetainedCheckpoint { kept_after } => {
+                let answer = checkpoint();
+                if let Answer::Files { files, .. } = &answer
+                    && journal.manifest_slot() >= kept_after
+                {
+                    self.files.retain(files);
+                }
+                answer
+            }
             Question::QuickestAfter(slot) if skipped_bytes(slot) > copy_bytes() => checkpoint(),
             Question::After(slot)
             | Question::QuickestAfter(slot)
