@@ -9,6 +9,6 @@
 **Fix.** A unary call looks like a stream of one answer on the wire. So a thread's long poll is now read as a watch is, and a fork ends it. An asyncio follower's shared stream ends before a fork if it carries only reads.
 Making the fork wait for the poll was simpler, but would have cost up to 0.4 s for each worker.
 
-**Test.** The case of this name. Nothing tests a fork beside an asyncio follower.
+**Test.** The case of this name. It has no asyncio follower.
 
 **Cost.** Threads that follow no longer share a stream, and their connection is replaced after every 512 polls.

@@ -21,6 +21,7 @@ from ._gateways import (
     Closed,
     Cluster,
     Gateway,
+    without_wait,
 )
 from ._tls import Tls
 from ._waiting import BLOCKING, Waiting, finish
@@ -138,7 +139,7 @@ class Gateways:
             else:
                 own = last
             self.leave(gateway)
-            now = time.monotonic()
+            now, request = time.monotonic(), without_wait(method, request)
             if now - began > patience / 2:
                 patience *= 2
             await waiting.sleep(max(0, min(random.uniform(pause / 2, pause), deadline - now)))

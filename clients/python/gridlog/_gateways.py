@@ -316,12 +316,16 @@ class Gateway:
                 call.cancel()
         return rpc.with_call(request, timeout=timeout, metadata=headers)
 
-    def _poll(self, beside: Link, request: streams_pb2.ReadRequest, deadline: float) -> tuple[Any, Any]:
+    def _poll(
+        self, beside: Link, request: streams_pb2.ReadRequest, deadline: float
+    ) -> tuple[Any, Any]:
         """A follower is nearly always in a call. That is read as a stream, which a fork can end."""
         while True:
             link = self._watch_link(beside)
             rpc = link.channel.unary_stream(
-                "/gridlog.v1.Streams/Read", type(request).SerializeToString, RESPONSE_TYPES["Read"].FromString
+                "/gridlog.v1.Streams/Read",
+                type(request).SerializeToString,
+                RESPONSE_TYPES["Read"].FromString,
             )
             timeout = deadline - time.monotonic()
             stream = rpc(request, timeout=timeout, metadata=self._cluster.headers())
@@ -330,9 +334,7 @@ class Gateway:
                 READERS.read(stream, self, timeout)
                 return answer, stream
             except Forked:
-                # Another whole wait could outlast the attempt, and the gateway would get the blame.
-                request = copy.copy(request)
-                request.wait = False
+                request = without_wait("Read", request)
             except grpc.RpcError as error:
                 if "gridlog-error" not in dict(error.trailing_metadata() or ()):
                     self.retire(link)
@@ -444,6 +446,14 @@ class Gateway:
 
 def _is_long_poll(method: str, request: Any) -> bool:
     return method == "Read" and request.wait
+
+
+def without_wait(method: str, request: Any) -> Any:
+    """The request to send again. Forks could keep a long poll that began anew from ever ending."""
+    if _is_long_poll(method, request):
+        request = copy.copy(request)
+        request.wait = False
+    return request
 
 
 def _release(calls: list[SharedCall]) -> None:

@@ -38,7 +38,9 @@ class Readers:
         try:
             with self._changed:
                 self._changed.wait_for(lambda: not self._forks)
-                self._reads[stream] = Read(gateway, time.monotonic() + timeout, threading.get_ident())
+                self._reads[stream] = Read(
+                    gateway, time.monotonic() + timeout, threading.get_ident()
+                )
                 if not self._has_timer:
                     name = "gridlog's watches"
                     threading.Thread(target=self._cancel_silent, name=name, daemon=True).start()

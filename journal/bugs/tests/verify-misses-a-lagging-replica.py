@@ -20,10 +20,34 @@ FILES = int(os.environ.get("FILES", "2000000"))
 def scenario():
     roles = ["batcher,leader,proxy", "acceptor", "replica", "replica"]
     hosts = [f"127.0.1.{number} {role}" for number, role in enumerate(roles, 1)]
-    layout = "--batchers 1 --unbatchers 0 --proxies 1 --leaders 1 --grid 1x1 --replicas 2 --lanes 1".split()
+    layout = [
+        "--batchers",
+        "1",
+        "--unbatchers",
+        "0",
+        "--proxies",
+        "1",
+        "--leaders",
+        "1",
+        "--grid",
+        "1x1",
+        "--replicas",
+        "2",
+        "--lanes",
+        "1",
+    ]
     with Hosts(*layout, hosts=hosts, settings={"memory_limit_mib": 3072}) as cluster:
         cluster.start_all()
-        flags = ["--workload", workload_file(cluster, WORKLOAD), "--files", FILES, "--volumes", 20, "--threads", 1]
+        flags = [
+            "--workload",
+            workload_file(cluster, WORKLOAD),
+            "--files",
+            FILES,
+            "--volumes",
+            20,
+            "--threads",
+            1,
+        ]
         cluster.run("bench", *flags, "--load-only")
         slow, load = cluster.named("replica")[0], Load(cluster, flags, 100_000, 150)
 
@@ -42,7 +66,10 @@ def scenario():
         began = now()
         done = cluster.attempt("verify", "--timeout", 100)
         mib = cluster.part(cluster.named("replica")[1], "replica")["state_bytes"] >> 20
-        return done.returncode != 0, f"on {mib} MiB, after {now() - began:.0f} s: {' '.join(done.stdout.split())}"
+        return (
+            done.returncode != 0,
+            f"on {mib} MiB, after {now() - began:.0f} s: {' '.join(done.stdout.split())}",
+        )
 
 
 main(scenario)

@@ -5,7 +5,6 @@ Both other batchers reach that shard, so the sidecar's clients must move to them
 
 import os
 import signal
-import time
 
 from harness.case import CONTROL, main, need, now, within
 from harness.cluster import Hosts

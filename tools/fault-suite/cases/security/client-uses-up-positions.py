@@ -1,7 +1,7 @@
 """One tenant's refused requests use up the log's positions fast enough to end a generation within months.
 
-For five seconds a tenant sends `mkdir` with `parents` for a path of 4,090 slashes. Each is `invalid`, and must not own a
-position for each slash. When a generation's 2^48 positions are gone, all writes stop until a restore.
+For five seconds a tenant sends `mkdir` with `parents` for a path of 4,090 slashes. Each is `invalid`, and must not own
+a position for each slash. When a generation's 2^48 positions are gone, all writes stop until a restore.
 
 It demands that this pace would take over ten years. The control's path has as many bytes, in names of 250.
 DEEP=1 sends a valid path of 2,044 names, below a file.
