@@ -31,6 +31,9 @@ def files(cluster, new):
     cluster.roll(new)
     yield "a read", cluster.ask("stat", path="/big/tree/0/0/0")["ok"]
     yield "a small volume's create", cluster.ask("create", path="/small/file")["ok"]
+    cluster.ask("create", path="/small/large", size=1 << 50), cluster.ask("quota_set", path="/big", bytes=1 << 49)
+    exchange = cluster.ask("rename", **{"from": "/small/large", "to": "/big/tree/0/0/0"}, exchange=True)
+    yield "judging space before quota in the old format", exchange.get("error") == "no_space"
     yield "deleting the volumes", for_volumes("delete")
     yield "turning collection off", cluster.ask("collect_set", path="/big", on=False)["ok"]
     yield "deleting the files", cluster.ask("delete", path="/big/tree", recursive=True)["ok"]

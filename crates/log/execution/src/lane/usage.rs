@@ -65,6 +65,17 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
+    /// What the shard's own partitions count for beside their [weights](Self::weigh), which are only
+    /// their contents: their overhead, their reservations, and all of the dormant ones.
+    pub fn unweighed_bytes(&self) -> u64 {
+        let present = self.partitions.iter().map(|(&id, partition)| {
+            let reserved = (S::PARTS.costs.reserved_bytes)(&partition.machine);
+            (id, partition.overhead_bytes() + reserved.iter().map(|it| it.1).sum::<u64>())
+        });
+        let all = present.chain(self.dormant().map(|(id, it)| (id, it.size_bytes())));
+        all.filter(|&(id, _)| self.holds(id)).map(|(_, bytes)| bytes).sum()
+    }
+
     /// The memory that each tenant holds in stored results and queued commands. It visits each
     /// partition, and differs a little between replicas, which sweep at different times.
     pub fn holdings(&self) -> Holdings {

@@ -1,11 +1,12 @@
 //! Topics whose changes happen in other partitions than their homes.
 
+use gridlog_execution::GlobalState;
 use gridlog_protocol::wire::feed::{Miss, Scope};
 use gridlog_protocol::wire::value::Broadcast;
-use gridlog_protocol::{ClientId, PartitionId, Position, Route, codec};
+use gridlog_protocol::{ClientId, LogFormat, PartitionId, Position, Route, ShardId, codec};
 
 use crate::feed::{ask, ask_with, watched};
-use crate::harness::{Cluster, Write, one, two};
+use crate::harness::{Cluster, Write, lanes, one, two};
 use crate::probe::{Probe, TOPICS};
 
 const HOME: Scope = Scope::One(PartitionId(1));
@@ -92,4 +93,17 @@ fn a_busy_subtopic_evicts_nothing_of_a_quiet_one_in_the_same_topic() {
     });
     assert_eq!(quiet.unwrap().changes, seen);
     assert!(matches!([all, busy], [Err(Miss::KeptAfter(..)), Err(Miss::KeptAfter(..))]));
+}
+
+#[test]
+fn format_4_records_no_subtopics() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.membership.format = LogFormat::V4;
+    cluster.lanes = lanes(ShardId(0), 1, &GlobalState::genesis(&cluster.membership));
+    let client = cluster.open();
+    cluster.add_broadcast(Broadcast::Watch(HOME));
+    cluster.tick(0);
+    let both = [101, 201].map(|topic| change(&mut cluster, client, one(1), &[topic]));
+    let filter = &codec::encode(&(Position(0), 1u32));
+    assert_eq!(ask_with(filter, &mut cluster, 1, HOME, 1).unwrap().changes, both);
 }

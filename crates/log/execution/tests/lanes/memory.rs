@@ -199,6 +199,15 @@ fn empty_partitions_are_charged_to_the_tenant_that_keeps_them_and_are_then_freed
 }
 
 #[test]
+fn a_weighing_leaves_out_only_the_sessions() {
+    let mut cluster = Cluster::<Echo>::new(1, 1);
+    scatter(&mut cluster, 1000);
+    let lane = &mut cluster.lanes[0];
+    let contents: u64 = lane.weigh().iter().map(|(_, it)| it.bytes).sum();
+    assert!(lane.size_bytes() - (contents + lane.unweighed_bytes()) < 1000);
+}
+
+#[test]
 fn a_freed_partition_still_supersedes_its_old_snapshot_and_stays_free_after_a_restart() {
     let (mut cluster, id) = (Cluster::<Echo>::new(1, 1), PartitionId(1));
     let before = cluster.slot();

@@ -187,7 +187,10 @@ impl<S: StateMachine> Lanes<S> {
             }
             heaviest.extend(all.drain(..count));
         }
-        let rest = all.into_iter().map(|(_, weight)| weight).sum();
+        let mut rest: Weight = all.into_iter().map(|(_, weight)| weight).sum();
+        // A plan must fit by the same count that stops volumes.
+        rest.bytes +=
+            (0..self.count()).map(|index| self.lock(index).unweighed_bytes()).sum::<u64>();
         let with_routes = (0..self.count()).flat_map(|it| self.lock(it).with_routes()).collect();
         Weights { heaviest, rest, with_routes, serial: 0 }
     }
