@@ -14,7 +14,7 @@ The machine's memory can show it. While another acceptor is down, a voter keeps 
 with its own ID, which is the incarnation and a number that rises. The machine vouches for the disk of the next process if all of these hold:
 
 1. **The disk lacks nothing.** It is whole, and its last write is that incarnation's, and no earlier than the recorded one. A copy on which another process has run may be longer, but ends with another incarnation.
-2. **The last process has ended.** The record's file is locked for as long as its process lives, and is emptied before it is used.
+2. **The last process has ended.** The record's file is locked for as long as its process lives, and that process replaces the record before it answers anybody.
 3. **The record is no copy.** The file is on a file system in memory, and can be written by no other user. It names the boot, the inode and the time of its writing, and that must be the
    file's change time, which no program can set. So a copy counts for nothing, wherever it is put. Nor does a record after the wall clock has been stepped, as it is when a machine is restored from a snapshot. The record is stored before any reply that waited for that write leaves.
 4. **The disk is in the record's epoch, and holds the log.** A voter may have acted on a change that never reached its disk.
@@ -42,7 +42,7 @@ The leader, the proxy and the replica that saw the write may die with A. B and C
 disk. So a cluster cannot both survive an old disk and serve after that reboot, unless something else remembers: an operator, or a counter in hardware. `gridlog vouch` and `trust_disks` are the operator's word. The
 script `with_one_acceptor_down_the_machine_of_a_second_can_reboot` is expected to fail, under the name `one-down-one-rebooted`.
 
-The fix also does not reach a process that is killed before its first sync, or before its disk has a change of membership, or a container whose `/dev/shm` ends with it. Those wait as after a reboot.
+The fix also does not reach a process that is killed before its disk has a change of membership, or a container whose `/dev/shm` ends with it. Those wait as after a reboot.
 So does a process that was stopped [before the other acceptor was known to be down](moved-folder-resumes-on-its-old-machine.md#two-stop-one-returns).
 
 ## The tests

@@ -2,8 +2,8 @@
 //!
 //! The record must never come back after it has been replaced. So it counts only on a file system
 //! that is in memory, in a file that no other user can write, and where and when it was written: see
-//! [`Stamp`]. A process keeps the file locked for as long as it lives, and empties it before it uses
-//! what it has found.
+//! [`Stamp`]. A process keeps the file locked for as long as it lives, and replaces what it has
+//! found before it answers anybody.
 
 use std::fs::{self, File, Metadata, OpenOptions};
 use std::io::{self, Read};
@@ -11,8 +11,8 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use gridlog_cluster::resume_records;
-use gridlog_protocol::codec;
 use gridlog_protocol::disk::ResumeRecord;
+use gridlog_protocol::{Incarnation, codec};
 use gridlog_storage::VoteLogOwner;
 use rustix::fs::OFlags;
 use rustix::time::{ClockId, clock_gettime};
@@ -109,19 +109,30 @@ impl ResumeFile {
         (&file).take(FILE_BYTES as u64).read_to_end(&mut bytes)?;
         let place = Place { boot_id, device: found.dev(), inode: found.ino() };
         let (found, now) = (file.metadata()?, Stamp::now(&place));
-        let left = codec::take::<(Stamp, Option<ResumeRecord>)>(&mut &bytes[..]).ok();
-        let record = left.filter(|(stamp, _)| stamp.is_original(&found, &now)).and_then(|it| it.1);
+        let record = decode(&bytes).filter(|it| it.0.is_original(&found, &now)).map(|it| it.1);
         let file = ResumeFile { file, place };
-        file.keep(None)?;
+        if record.is_none() {
+            file.keep(None)?;
+        }
         Ok((file, record))
     }
 
     pub fn keep(&self, record: Option<ResumeRecord>) -> io::Result<()> {
         let mut bytes = Vec::new();
-        codec::append(&(Stamp::now(&self.place), record), &mut bytes);
+        let stamp = Stamp::now(&self.place);
+        let trailer = record.as_ref().and_then(|it| Some((stamp.uptime_ms, it.first_writer?)));
+        codec::append(&(stamp, record, trailer), &mut bytes);
         assert!(bytes.len() <= FILE_BYTES, "a record fits its file");
         self.file.write_all_at(&bytes, 0)
     }
+}
+
+/// Release 0.2.0 writes no trailer, and leaves the end of a longer record. So a trailer repeats its record's time.
+fn decode(mut bytes: &[u8]) -> Option<(Stamp, ResumeRecord)> {
+    let (stamp, record) = codec::take::<(Stamp, Option<ResumeRecord>)>(&mut bytes).ok()?;
+    let trailer = codec::take::<Option<(i64, Incarnation)>>(&mut bytes).ok().flatten();
+    let first_writer = trailer.filter(|it| it.0 == stamp.uptime_ms).map(|it| it.1);
+    Some((stamp, ResumeRecord { first_writer, ..record? }))
 }
 
 #[cfg(test)]
@@ -132,7 +143,7 @@ mod tests {
     use std::time::Duration;
 
     use gridlog_protocol::disk::WriteId;
-    use gridlog_protocol::{Ballot, Epoch, Incarnation, NodeId, Ticket};
+    use gridlog_protocol::{Ballot, Epoch, NodeId, Ticket};
     use tempfile::TempDir;
 
     use super::*;
@@ -141,7 +152,13 @@ mod tests {
         let synced = WriteId { incarnation: Incarnation(u64::MAX), ticket: Ticket(u64::MAX) };
         let (epoch, leader) = (Epoch(u32::MAX), NodeId(u32::MAX));
         let ballot = Ballot { epoch, round: u64::MAX, leader, incarnation: synced.incarnation };
-        Some(ResumeRecord { name: ballot, ballots: vec![ballot; 32], epoch, synced })
+        Some(ResumeRecord {
+            name: ballot,
+            ballots: vec![ballot; 32],
+            epoch,
+            synced,
+            first_writer: Some(Incarnation(7)),
+        })
     }
 
     fn take(path: &Path, boot_id: &str) -> io::Result<Option<ResumeRecord>> {
@@ -159,11 +176,15 @@ mod tests {
     }
 
     #[test]
-    fn a_record_goes_to_one_process_and_only_once_its_writer_has_ended() {
+    fn a_record_is_given_only_once_its_writer_has_ended_and_until_it_is_replaced() {
         let (_folder, path, file) = written();
         assert!(take(&path, "boot").is_err());
         drop(file);
         assert_eq!(take(&path, "boot").unwrap(), record());
+        let (file, found) = ResumeFile::open(&path, "boot".into()).unwrap();
+        assert_eq!(found, record());
+        file.keep(None).unwrap();
+        drop(file);
         assert_eq!(take(&path, "boot").unwrap(), None);
     }
 

@@ -68,7 +68,8 @@ pub struct WriteId {
 /// What a voter keeps in its machine's memory, so that the next process there is believed.
 ///
 /// The driver must keep it where no copy of a disk includes it, must store it before it carries out
-/// any later effect, and must give it to at most one process, which starts after this one has ended.
+/// any later effect, and must give it only to a process that starts after this one has ended.
+/// That process replaces it with its first effects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumeRecord {
     /// The voter's name in the [`Roster`].
@@ -78,6 +79,10 @@ pub struct ResumeRecord {
     pub epoch: Epoch,
     /// The last write that it may have acknowledged.
     pub synced: WriteId,
+    /// The process that left the record, if it had yet to finish a write. `synced` is then the last write
+    /// that it found, and the disk may also end with any of its own. The driver stores this separately.
+    #[serde(skip)]
+    pub first_writer: Option<Incarnation>,
 }
 
 /// Jobs take effect in the order given. One that fails is fatal to the process.

@@ -134,6 +134,7 @@ impl Acceptor {
             None => acceptor.distrust_second_format(cx),
         }
         acceptor.take_word_of_settings(cx);
+        acceptor.update_resume_record(cx);
         acceptor
     }
 

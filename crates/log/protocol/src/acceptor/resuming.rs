@@ -29,7 +29,9 @@ pub(super) struct Resuming {
     partners_write: Option<Ticket>,
     /// This incarnation's last write that is known to be on disk.
     pub last_synced: Option<Ticket>,
-    /// What the driver was last told to keep.
+    /// The last write on the disk when this process started.
+    found_write: Option<WriteId>,
+    /// What the driver keeps.
     record: Option<ResumeRecord>,
     /// Whether the acceptor's [`Vouch`] is its machine's, and not an operator's.
     pub is_machines_word: bool,
@@ -42,6 +44,8 @@ impl Resuming {
             is_only_copy: cx.settings.is_only_copy,
             is_copied: cx.settings.is_folder_copied && !cx.settings.trust_disks,
             partners: disk.partners.clone(),
+            found_write: disk.last_write,
+            record: disk.resume.clone(),
             ..Resuming::default()
         }
     }
@@ -77,10 +81,11 @@ impl Resuming {
 
 /// The machine's word for the disk, if that lacks nothing of the process that left the record.
 pub(super) fn word_of_machine(disk: &Recovered, cx: &Context) -> Option<Vouch> {
-    let (ResumeRecord { name, ballots, epoch, synced }, last) =
+    let (ResumeRecord { name, ballots, epoch, synced, first_writer }, last) =
         (disk.resume.clone()?, disk.last_write?);
     // A copy of the disk on which another process has run may be longer, and still lack the write.
     let has_write = last.incarnation == synced.incarnation && last.ticket >= synced.ticket;
+    let has_write = has_write || first_writer == Some(last.incarnation);
     // A voter may have acted on a change of membership or of log that never reached its disk.
     let on_disk = disk.membership.as_ref().map(|it| it.epoch).unwrap_or_default();
     let is_settled = on_disk == epoch && cx.membership.epoch == epoch && disk.log.is_some();
@@ -95,7 +100,7 @@ impl Acceptor {
         tracing::info!("the disk has all that the last process acknowledged");
         (self.standing, self.vouch) = (Standing::Vouched, Some(word));
         self.resuming.is_machines_word = true;
-        // The record that this process leaves needs a write of its own.
+        // Every reply that waits for the disk then waits for a record with a write of this process's own.
         self.ledger.record(Record::Whole);
     }
 
@@ -149,11 +154,14 @@ impl Acceptor {
         let Resuming { last_synced, partners_write, .. } = self.resuming;
         let has_partners = self.resuming.partners(cx).is_some() && last_synced >= partners_write;
         let word = has_partners.then(|| self.word_to_leave()).flatten();
-        let record = word.zip(last_synced).map(|((name, ballots), ticket)| ResumeRecord {
+        let own_write = last_synced.map(|ticket| WriteId { incarnation: cx.incarnation, ticket });
+        let synced = own_write.or(self.resuming.found_write);
+        let record = word.zip(synced).map(|((name, ballots), synced)| ResumeRecord {
             name,
             ballots,
             epoch: cx.membership.epoch,
-            synced: WriteId { incarnation: cx.incarnation, ticket },
+            synced,
+            first_writer: own_write.is_none().then_some(cx.incarnation),
         });
         if record != self.resuming.record {
             self.resuming.record.clone_from(&record);

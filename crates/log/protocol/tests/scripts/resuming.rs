@@ -71,6 +71,35 @@ fn a_process_can_restart_again_before_it_has_been_admitted_or_has_caught_up() {
     }
 }
 
+#[test]
+fn a_process_can_crash_again_and_again_at_any_point_of_its_first_write() {
+    let (mut c, _) = with_a_write_that_only_a2_can_show();
+    for kept_records in [0, 1, 2, 0, 100] {
+        c.restart_process("a2");
+        c.node("a2").disk_stalled = true;
+        c.run_ms(300);
+        c.tear_write("a2", kept_records);
+    }
+    c.restart_process("a2");
+    c.run_until("it votes", |c| c.is_voter("a2"));
+    assert_eq!(c.contents(), "x");
+}
+
+#[test]
+fn a_process_replaces_the_record_that_it_was_given_before_it_answers_anybody() {
+    for is_believed in [true, false] {
+        let mut c = with_a1_down(MAJORITY);
+        let given = c.node("a2").resume_record.clone();
+        if !is_believed {
+            c.node("a2").disk = Disk::default();
+        }
+        c.restart_process("a2");
+        let first = c.host("a2").cx.effects.first();
+        let Some(gridlog_protocol::Effect::Resume(own)) = first else { panic!("it is kept") };
+        assert!(*own != given && own.is_some() == is_believed);
+    }
+}
+
 fn with_a1_down(shape: Shape) -> Cluster {
     let mut c = Cluster::new(shape);
     c.crash("a1");
