@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use gridlog_protocol::membership::Flag;
 use gridlog_protocol::wire::frontend::{Admin, Audit, Response};
 use gridlog_protocol::wire::status::{ReplicaStatus, StateHash};
 use gridlog_protocol::{NodeId, ShardId, Slot};
@@ -185,9 +186,14 @@ impl ShardVerdict {
             (differ(it), it.len() > 1 && unchecked(it).is_empty(), it.len())
         };
         let state_hashes = by_slot.into_values().max_by_key(telling).unwrap_or_default();
+        // A replica that is down cannot say that it has diverged, but the log does.
+        let flagged = survey.membership.with_flag(Flag::Diverged);
+        let flagged = flagged.map(|it| survey.membership.name_of(it).to_owned());
+        let mut diverged = names(&|_, replica| replica.diverged);
+        diverged.extend(flagged.filter(|it| down.contains(it) || out_of_reach.contains(it)));
         ShardVerdict {
             shard,
-            diverged: names(&|_, replica| replica.diverged),
+            diverged,
             of_another_log: names(&|_, replica| replica.of_another_log),
             altered: Vec::new(),
             behind: names(&|name, it| {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use gridlog_log_client::admin::Verdict;
 use gridlog_log_client::admin::health::{StopVerdict, untested_without};
+use gridlog_protocol::membership::Flag;
 use gridlog_protocol::{LogFormat, Membership, NodeId};
 
 use super::*;
@@ -90,4 +92,16 @@ fn a_zone_that_only_the_file_gives_is_in_doubt_in_a_cluster_from_before_format_5
         let troubles = Health::of(&reports.0, std::time::SystemTime::now()).troubles;
         assert_eq!(troubles.iter().any(|it| it.kind == Kind::ZoneUnclear), is_in_doubt);
     }
+}
+
+#[test]
+fn a_diverged_replica_holds_up_trimming_once_it_is_stopped_and_still_counts_as_differing() {
+    let mut reports = three_replicas();
+    let outvoted = reports.0.membership.id_of("replica-0-0").unwrap();
+    std::sync::Arc::make_mut(&mut reports.0.membership).flags.insert((Flag::Diverged, outvoted));
+    reports.expect_stop(&["replica-0-0"], Severity::Warning, "has diverged");
+    reports.expect_stop(&["proxy-0"], Severity::Ok, "");
+    reports.stop("replica-0-0");
+    reports.expect_stop(&["proxy-0"], Severity::Warning, "has diverged");
+    assert!(Verdict::of(&reports.0, Default::default()).differs());
 }

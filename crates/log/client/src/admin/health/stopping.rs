@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use gridlog_cluster::Loss;
+use gridlog_protocol::membership::Flag;
 use gridlog_protocol::{NodeId, Role};
 use serde::Serialize;
 
@@ -33,24 +34,36 @@ impl StopVerdict {
                     && !is_at_work(survey, node, Role::Replica)
         };
         let lost = stopped | &membership.nodes.keys().copied().filter(has_failed).collect();
-        let (severity, detail) =
-            match (outage_without(survey, stopped), Loss::of(membership, &lost)) {
-                (Some(part), _) => (Severity::Critical, format!("no working {part} would be left")),
-                _ if !survey.is_leader_confirmed() => (
-                    Severity::Critical,
-                    "an election or a change of membership is under way".into(),
-                ),
-                (_, Loss::Service(what) | Loss::Data(what)) => {
-                    (Severity::Critical, format!("the cluster would be without {what}"))
-                }
-                (_, Loss::Trimming(what)) => (
-                    Severity::Warning,
-                    format!("writes would stop once the log is full, for lack of {what}"),
-                ),
-                (_, Loss::Nothing) => {
-                    (Severity::Ok, "the other nodes can serve every request".into())
-                }
-            };
+        let is_silent = |node| stopped.contains(&node) || !is(survey, node, |_| true);
+        let has_diverged = |node| {
+            membership.has_flag(node, Flag::Diverged)
+                || is(survey, node, |it| it.replica.as_ref().is_some_and(|it| it.diverged))
+        };
+        let holds_log =
+            membership.with_role(Role::Replica).any(|it| is_silent(it) && has_diverged(it));
+        let (severity, detail) = match (
+            outage_without(survey, stopped),
+            Loss::of(membership, &lost),
+        ) {
+            (Some(part), _) => (Severity::Critical, format!("no working {part} would be left")),
+            _ if !survey.is_leader_confirmed() => {
+                (Severity::Critical, "an election or a change of membership is under way".into())
+            }
+            (_, Loss::Service(what) | Loss::Data(what)) => {
+                (Severity::Critical, format!("the cluster would be without {what}"))
+            }
+            (_, Loss::Trimming(what)) => (
+                Severity::Warning,
+                format!("writes would stop once the log is full, for lack of {what}"),
+            ),
+            (_, Loss::Nothing) if holds_log => (
+                Severity::Warning,
+                "writes would stop once the log is full, since it is not trimmed past a replica \
+                     that has diverged"
+                    .into(),
+            ),
+            (_, Loss::Nothing) => (Severity::Ok, "the other nodes can serve every request".into()),
+        };
         StopVerdict { severity, detail }
     }
 }
