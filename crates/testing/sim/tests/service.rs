@@ -4,7 +4,7 @@ use std::thread;
 
 use gridlog_sim::{
     Failed, Promise, run_seeds, simulate_absent_replica, simulate_catching_up, simulate_collapse,
-    simulate_drill, simulate_service, simulate_starvation,
+    simulate_drill, simulate_service, simulate_starvation, simulate_starved_leader_in_overload,
 };
 
 /// The oracles and the triggers that the seeds must reach between them.
@@ -117,4 +117,17 @@ fn in_nearly_every_cluster_a_few_starved_hosts_do_not_harm_the_clients_on_the_ot
         campaign.failed.iter().all(|it| it.violation.promise == Promise::Liveness),
         "{campaign}"
     );
+}
+
+#[test]
+fn a_starved_leader_hands_over_though_the_log_has_a_long_queue() {
+    simulate_starved_leader_in_overload(4, false).expect("no promise is broken");
+}
+
+#[test]
+#[should_panic(expected = "slow-leader-shrinks-the-window")]
+fn every_starved_leader_hands_over_in_an_overloaded_cluster() {
+    for seed in [13, 11] {
+        simulate_starved_leader_in_overload(seed, false).expect("slow-leader-shrinks-the-window");
+    }
 }

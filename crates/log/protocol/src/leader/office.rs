@@ -121,7 +121,7 @@ impl Leader {
 
     pub(super) fn on_ping(&mut self, standby: NodeId, delays: Delays, cx: &mut Context) {
         let own = self.delays(cx);
-        self.watch.on_ping(standby, delays, own, cx);
+        self.watch.on_ping(standby, delays, own, self.disks, cx);
         let may_hand_over = self.term.is_some() && !self.awaits_transit(cx);
         if may_hand_over && self.watch.is_outdone_by(standby, cx) {
             self.invite(standby, cx);

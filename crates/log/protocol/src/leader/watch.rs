@@ -152,11 +152,19 @@ impl Watch {
         }
     }
 
-    pub fn on_ping(&mut self, from: NodeId, its: Delays, own: Delays, cx: &Context) {
+    /// Both nodes' usual delays include the `backlog` at the acceptors' disks.
+    pub fn on_ping(
+        &mut self,
+        from: NodeId,
+        its: Delays,
+        own: Delays,
+        backlog: Duration,
+        cx: &Context,
+    ) {
         let earlier = self.standbys.get(&from);
         let is_quicker = its.outdoes(own, cx);
         let is_calmer = its.usual.zip(own.usual).is_some_and(|(its, own)| {
-            own > calmer_limit(its, cx) && cx.membership.spans_hosts([from, cx.me])
+            own > calmer_limit(its, backlog, cx) && cx.membership.spans_hosts([from, cx.me])
         }) && its.merit() >= own.merit();
         let since = |holds: bool, before: Option<Time>| holds.then(|| before.unwrap_or(cx.now));
         let standby = Standby {
@@ -219,10 +227,13 @@ impl Watch {
 
 /// The longest usual delay with which a leader stays, beside a standby that has `its`. The leader of a
 /// large cluster is far busier than its standbys, which alone makes it later than they are.
-fn calmer_limit(its: Duration, cx: &Context) -> Duration {
+///
+/// The `backlog` is the same under any leader, and must not hide a starved one when it is long.
+fn calmer_limit(its: Duration, backlog: Duration, cx: &Context) -> Duration {
+    let far_later = its + its.saturating_sub(backlog) + timeouts::quicker_margin(cx);
     match cx.is_crowded() {
-        true => its * 2 + timeouts::quicker_margin(cx),
-        false => its + its / 4 + CALMER_MARGIN,
+        true => far_later,
+        false => far_later.min(its + its / 4 + CALMER_MARGIN),
     }
 }
 
