@@ -55,7 +55,7 @@ Two more reviews read those after `8d517226`, without running them. The second r
 | `sidecar-frame-stops-a-node` | Servers probably dropped its frames early, for want of an introduction | It runs with and without one. It does not check that the introduction is accepted |
 | `starved-machines-stop-the-peak` | It had been closed on a simulation that was eased after it failed | The bug is open again |
 | `reader-on-a-thin-link-stops` | The gate never ran `LONG=1` | It does |
-| `restarted-acceptor-passes-its-memory-bound` | It may now pass or fail, so nothing guards its partial fix | **To do** |
+| `restarted-acceptor-passes-its-memory-bound` | It could pass or fail, so nothing guarded its partial fix | The bug is fixed, and the case must pass |
 | The unit test of the pool for results | It no longer pinned the pool of a half-full shard | `the_pool_for_results_is_a_quarter_of_the_limit_on_a_half_full_shard` does |
 | The replica's test of a shard that is 91% full | It subtracts a partition's overhead, and so would miss a growth of that | Kept |
 | `a_shard_is_copied_to_one_successor_at_a_time` | Laxer on purpose, while trimming waits. It would miss a third successor | Kept |

@@ -12,4 +12,12 @@
 
 **Cost.** One more write for each 2 MiB of a commit. The bytes on disk are the same.
 
-**What remains.** The highest peaks of six runs were 95 to 119 MiB. That margin is too thin to call the bug closed. The next step is a start that reads a segment in pieces.
+**The start itself.** After those two changes, the highest peaks of six runs were still 95 to 119 MiB, and were reached while the log was read.
+
+| A start | Highest peak |
+| --- | --- |
+| As it was | 123 MiB, in 2 runs |
+| Keeps only the header of each synced vote, and not its value | 120 MiB, in 20 runs |
+| Also reads every segment into one buffer | 81 MiB, in the first 11 runs |
+
+We had expected the first step to halve it. But the allocator kept the freed buffers of earlier segments, whose sizes differ. Reading a segment in pieces was then not needed.

@@ -23,13 +23,17 @@ pub struct FalseAlarm {
 
 impl FalseAlarm {
     /// Looks for a short but sound segment, of a whole log, just before the `newest`.
-    pub fn find<F: Fs>(opened: &[Opened<F>], newest: u64) -> io::Result<Option<FalseAlarm>> {
+    pub fn find<F: Fs>(
+        opened: &[Opened<F>],
+        newest: u64,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<Option<FalseAlarm>> {
         let [.., short, Opened { head: Some(verdict), .. }] = opened else { return Ok(None) };
         let Some(head) = &short.head else { return Ok(None) };
         if verdict.summary.whole || head.number + 1 != newest || !short.is_short() {
             return Ok(None);
         }
-        let scan = short.scan(u64::MAX)?;
+        let scan = short.scan(u64::MAX, buffer)?;
         let before = scan.summary(head);
         // An earlier copy of the file, put back since the verdict, would reach its own marks too.
         let is_as_judged = |it: &Manifest| {

@@ -39,6 +39,8 @@ pub struct Found<F> {
 
 /// The state of a recovery that has read some of the segments, oldest first.
 struct Replay<F: Fs> {
+    /// Holds each segment in turn. The allocator would keep a buffer of each size.
+    buffer: Vec<u8>,
     ledger: Ledger,
     votes: BTreeMap<Slot, VoteHeader>,
     segments: BTreeMap<u64, Segment<F::File>>,
@@ -59,8 +61,8 @@ pub fn recover<F: Fs>(fs: &F, owner: VoteLogOwner) -> Result<Found<F::File>, Vot
     // A process that was killed leaves names that can be read but are not yet durable.
     fs.sync_dir()?;
     let last_head = opened.iter().rev().find_map(|segment| segment.head.clone());
-    let false_alarm = FalseAlarm::find(&opened, newest)?;
-    let mut replay = Replay::new();
+    let mut replay = Replay::new(opened.iter().map(|it| it.file_bytes).max().unwrap_or(0));
+    let false_alarm = FalseAlarm::find(&opened, newest, &mut replay.buffer)?;
     for segment in opened {
         match &last_head {
             Some(head) if segment.number < head.number => {
@@ -108,15 +110,16 @@ fn open_segments<F: Fs>(
 }
 
 impl<F: Fs> Replay<F> {
-    fn new() -> Replay<F> {
+    fn new(largest_segment_bytes: u64) -> Replay<F> {
+        let buffer = Vec::with_capacity(largest_segment_bytes as usize);
         let (ledger, votes, segments, unproven, unsummed) = Default::default();
         let (expected, tail, is_clean) = (None, None, false);
-        Replay { ledger, votes, segments, unproven, unsummed, expected, tail, is_clean }
+        Replay { buffer, ledger, votes, segments, unproven, unsummed, expected, tail, is_clean }
     }
 
     /// Its end is unknown if the heads of all later segments are damaged.
     fn older_segment(&mut self, opened: Opened<F>, end: Option<u64>) -> io::Result<()> {
-        let scan = opened.scan(end.unwrap_or(u64::MAX))?;
+        let scan = opened.scan(end.unwrap_or(u64::MAX), &mut self.buffer)?;
         let end = end.unwrap_or(scan.synced_end);
         self.segment(opened, end, scan.records, scan.has_bad_page);
         Ok(())
@@ -128,7 +131,8 @@ impl<F: Fs> Replay<F> {
         opened: Opened<F>,
         mirrored: Option<Vec<Commit>>,
     ) -> io::Result<()> {
-        let mut scan = opened.scan_newest(mirrored.as_deref().unwrap_or_default())?;
+        let mut scan =
+            opened.scan_newest(mirrored.as_deref().unwrap_or_default(), &mut self.buffer)?;
         if let Some(head) = &opened.head
             && let Some(&(_, newer)) = scan.marks.last()
             && scan.reaches_its_mark()

@@ -122,13 +122,13 @@ impl<F: Fs> Opened<F> {
 
     /// Reads up to `end`. Lengths cannot be trusted after a bad frame, so from there every offset
     /// is tried. An unreadable page counts as a garbled one.
-    pub fn scan(&self, end: u64) -> io::Result<Scan> {
-        self.scan_with(end, &[], u64::MAX)
+    pub fn scan(&self, end: u64, buffer: &mut Vec<u8>) -> io::Result<Scan> {
+        self.scan_with(end, &[], u64::MAX, buffer)
     }
 
     /// Reads it all, and takes the commits that it lacks beyond its mark from their `mirrored` copies.
-    pub fn scan_newest(&self, mirrored: &[Commit]) -> io::Result<Scan> {
-        let scan = self.scan(u64::MAX)?;
+    pub fn scan_newest(&self, mirrored: &[Commit], buffer: &mut Vec<u8>) -> io::Result<Scan> {
+        let scan = self.scan(u64::MAX, buffer)?;
         let held_end = scan.synced_end.max(scan.closed_end);
         let is_lacking = |it: &&Commit| it.salt == self.salt && it.offset >= held_end;
         let lacking = Vec::from_iter(mirrored.iter().filter(is_lacking));
@@ -136,13 +136,20 @@ impl<F: Fs> Opened<F> {
             return Ok(scan);
         }
         // Only the file itself can prove what it holds. Whatever is taken from a mirror must be copied.
-        self.scan_with(u64::MAX, &lacking, scan.synced_end)
+        self.scan_with(u64::MAX, &lacking, scan.synced_end, buffer)
     }
 
     /// Nothing beyond `most_synced` counts as synced, whatever the frames say.
-    fn scan_with(&self, end: u64, mirrored: &[&Commit], most_synced: u64) -> io::Result<Scan> {
-        let mut bytes = vec![0; self.file_bytes.min(end) as usize];
-        let (_, bad_pages) = read_around_errors(&self.open()?, 0, &mut bytes)?;
+    fn scan_with(
+        &self,
+        end: u64,
+        mirrored: &[&Commit],
+        most_synced: u64,
+        bytes: &mut Vec<u8>,
+    ) -> io::Result<Scan> {
+        bytes.clear();
+        bytes.resize(self.file_bytes.min(end) as usize, 0);
+        let (_, bad_pages) = read_around_errors(&self.open()?, 0, bytes)?;
         for commit in mirrored {
             let span = commit.offset as usize..commit.offset as usize + commit.bytes.len();
             bytes.resize(bytes.len().max(span.end), 0);

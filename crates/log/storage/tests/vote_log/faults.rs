@@ -432,3 +432,19 @@ fn a_retracted_vote_stays_away_while_segments_are_begun_and_recycled() {
     records.chunks(1).for_each(|record| _ = write(&mut log, record));
     assert_eq!(contents(&fs), model(&records));
 }
+
+#[test]
+#[should_panic(expected = "full-disk-can-keep-a-node-out")]
+fn a_log_whose_newest_head_is_damaged_takes_a_promise_with_no_room_and_no_reserve() {
+    let fs = formatted();
+    let (mut log, _) = open(&fs);
+    assert!(synced(&write(&mut log, &[vote(1, 1, 2000)])));
+    log.tend().unwrap();
+    log.close().unwrap();
+    fs.damage_page(&place_of_vote(&fs, 1).0, 3 * fs.page_bytes(), FAULTS[0]).unwrap();
+    let spares = fs.snapshot().0.into_keys().filter(|path| path.contains("spare"));
+    spares.for_each(|path| fs.put_file(&path, None));
+    fs.set_capacity(Some(0));
+    let events = write(&mut open(&fs).0, &[Record::Promise(ballot(7))]);
+    assert!(synced(&events), "full-disk-can-keep-a-node-out");
+}
