@@ -15,7 +15,10 @@ Each step may also wait for a sync that is already under way. And a leader waits
 
 **Why it cannot be fixed for every disk.** A promise must be on disk before the new leader may propose, and a vote before it counts. So a failover takes at least two syncs in a row, which is over two seconds once a sync takes one.
 
-With syncs between about 400 ms and a second, D23 might be kept by serving recovered votes from memory, and by giving out new slots before the recovered ones are chosen. We tried the first, and also a wide window of recovery from a term's start. In the script with syncs of 700 ms the write still missed its limit, so neither was kept. The second has not been tried.
-Elections and changes of membership rely on a term being open before it gives out a slot.
+A reply now also waits for [its mark's sync](damaged-last-commit-passes-for-torn.md), which can double each of those steps.
+
+**What was tried.** Recovered votes are now [served from memory](slow-syncs-make-leaders-duel.md), which saves one step. The same change makes a standby wait longer for a silent leader on slow disks.
+The figures above are from before both, and the script with syncs of 700 ms still misses its limit. A wide window of recovery from a term's start did not help either.
+Giving out new slots before the recovered ones are chosen would save one more step, and has not been tried: elections, changes of membership and log time rely on a term being open before it gives out a slot.
 
 **Test.** The script `on_slow_disks_a_write_is_held_up_by_a_failover_for_only_two_seconds`, which is expected to fail.

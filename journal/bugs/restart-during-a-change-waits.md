@@ -24,6 +24,8 @@ The cause of both is that the new epoch ignores names that were given after the 
 has been admitted in the new epoch. That was not built. After a power cut during a change, a plain `gridlog vouch` would then not work without them, so it trades one wait for another. It changes the log's format. And the cluster would still wait if the first acceptor
 went down after the proposal, or if the second was killed while its disk recorded the change.
 
+So this is not shown to be impossible. Each rule that was tried either lost a write in the model, or still waited.
+
 **Test.** The script `with_one_acceptor_down_a_second_can_restart_while_a_change_is_undecided`, which is expected to fail.
 
 ## Narrowed, with no new rule of voting

@@ -25,6 +25,13 @@ The unit tests of `node/src/pulses.rs` cover those, and a test of the transport 
 
 ## What remains
 
+No protocol can close the first case below. Acceptor C is cut off, and then A's machine gets a snapshot. Compare two runs.
+
+1. A is paused. B dies, and C returns as A wakes.
+2. A and B acknowledge a write. B dies with every other node that saw it, and C returns as A is reverted.
+
+A and C have the same memory, disks and messages in both. They must serve in the first, which has only a pause and one death. So they serve in the second, without the write. Only the hypervisor can tell the two apart.
+
 A reverted process is not found out, and can lose writes, for as long as it deals only with:
 
 - Servers that completed fewer than two round trips with it between the snapshot and the revert, or that have been restarted or reverted since. `a_reverted_process_finds_out_from_a_peer_that_has_not_heard_from_it_since_the_snapshot` shows that, and is expected to fail.
