@@ -18,6 +18,6 @@
 | --- | --- |
 | As it was | 123 MiB, in 2 runs |
 | Keeps only the header of each synced vote, and not its value | 120 MiB, in 20 runs |
-| Also reads every segment into one buffer | 81 MiB, in the first 11 runs |
+| Also reads every segment into one buffer | 83 MiB, in 20 runs |
 
 We had expected the first step to halve it. But the allocator kept the freed buffers of earlier segments, whose sizes differ. Reading a segment in pieces was then not needed.
