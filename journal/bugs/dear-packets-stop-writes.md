@@ -4,7 +4,7 @@
 
 **Cause and fix.** The simulator puts it down to hurried pings, which [now slow down where messages queue](../congestion.md). `the_default_settings_serve_on_machines_whose_messages_are_dear` holds that in the simulator.
 
-**What was tried on real processes.** [A script](tests/dear-packets-stop-writes.py) runs 48 sidecars and 12 replicas, and makes each send and read of the proxy leaders and acceptors sleep. Each figure is one run on five cores.
+**What was tried on real processes.** [A script](../../tools/fault-suite/cases/links/dear-packets-stop-writes.py) runs 48 sidecars and 12 replicas, and makes each send and read of the proxy leaders and acceptors sleep. Each figure is one run on five cores.
 
 | Cost of a packet, and requests a second | Answered by `766c1b1c` | By this release |
 | --- | --- | --- |
@@ -12,4 +12,16 @@
 | 500 µs, 8,000 | All, in 116 ms | All, in 103 ms |
 | 100 µs, 60,000 | 36% | 90%, but only 76% with no such cost |
 
-So writes did not stop, but the older program's did not either. The last row shows only that five cores were full. The bug was not reproduced, and that takes more cores or the real machines.
+So writes did not stop, but the older program's did not either. The last row shows only that five cores were full.
+
+**Dearer packets reproduce it.** These runs had 18 replicas, syncs of 20 ms and 8,000 requests a second, of which half were writes. Each figure is one run on four cores.
+
+| Cost of a packet | Writes a second by `766c1b1c` | By this release |
+| --- | --: | --: |
+| 0.5 ms | 3,980 | 3,967 |
+| 1 ms | 2,772 | 4,035 |
+| 2 ms | 0, while reads went on, as on the real machines | 294, and reads failed too |
+
+So the fix helps on real processes, but only moves the point of collapse. We did not trace which messages fill the nodes at 2 ms.
+
+**Test.** The fault case of this name is the last row, and is expected to fail.

@@ -37,6 +37,9 @@ At 20,000 a second, with eight clusters on five cores, one of its first eight ru
 At 70% the simulated cluster still refused requests in 6 seeds, since three proxies of four had too little capacity, or for its starved leader. The world now has six proxies, a load of 60% and a sound leader, and 36 of 36 seeds pass.
 That form was not run without the fix.
 
+A later trial on real processes starved the leader, the busiest proxy, an acceptor, a replica and a batcher together, each at its own moments, with syncs of 20 ms on all and 100,000 requests a second.
+With stalls of about 160 ms, the whole load was answered in a mean of 51 ms against 22, and there was no election after the first 3 s. With stalls of about 64 ms it took 66 ms, and there was one. Each is one run.
+
 **What remains.** The peak itself was not run again, so we do not know that these were its only causes. A shard that needs all three of its replicas is overloaded when one is starved, and every client uses that shard.
 In two seeds a starved leader kept its office while the log was full, which is [slow-leader-shrinks-the-window](slow-leader-shrinks-the-window.md). `--starved --leader` starves only the leader, and passed ten seeds.
 
