@@ -24,4 +24,4 @@ So writes did not stop, but the older program's did not either. The last row sho
 
 So the fix helps on real processes, but only moves the point of collapse. We did not trace which messages fill the nodes at 2 ms.
 
-**Test.** The fault case of this name is the last row, and is expected to fail.
+**Test.** The fault case of this name is the last row, and is expected to fail. It did in 18 of 21 runs on overloaded cores.
