@@ -37,8 +37,8 @@ It found no test that hides a loss of data.
 | `rolled-back-records-repeat-tokens` | It had been closed on a test whose restores share a machine | It is open again for new machines, with its former test |
 | The planted bug `trim-on-a-replica-and-its-successor` | It disabled another clause than its name says | It is aimed again, and the other edit has its own name. Neither has been run since |
 | The simulator's oracle of healing, `of_grid` | In two zones it lets a column of x, x, z grow again as x, x, x | It now excuses only the zone of the unseated acceptor |
-| The generator and the model of the namespace | They stop collection only by force, so no model judges an unforced stop that races with deletes | **To do:** assert that one which succeeds leaves no file owed |
-| `check_knows_of_trash` | It allows a stale flag in every test | **To do:** allow that only after an upgrade or an uneven restore |
+| The generator and the model of the namespace | They stop collection only by force, so no model judges an unforced stop that races with deletes | The namespace's own tests, the random ones too, assert that one which succeeds leaves no file owed |
+| `check_knows_of_trash` | It allows a stale flag in every test | The namespace's own tests allow that only after an upgrade, by `check_exact_trash_flags`. The simulator still allows it |
 | The healer's test of a successor that dies | It covers only the last spare. A fault that ends every successor now uses up a spare every five minutes | [The attempts are bounded](bugs/dying-successors-use-up-the-spares.md), with a test. The planted bug `healer-drops-a-dead-successor` says what it now does |
 | The Go test of collectors | No test shows that only an administrator may force a stop, though the code demands it | It now demands that a collector's forced stop is denied |
 
@@ -50,7 +50,7 @@ Two more reviews read those after `8d517226`, without running them. The second r
 | --- | --- | --- |
 | `python-watches-stall-their-client` | Its load had been halved | It has 3,000 watches again, and is open. A variant of 1,500 must pass |
 | The oracle of acceptors | It let any vote be retracted or lowered | Only a vote of an earlier run may be, before this run acts as a voter. A chosen vote that is wrongly retracted shows only once the acceptor votes again |
-| The oracle of changes | It accepted any flags, and any `unseated` | It judges new flags, and `unseated` while nodes and columns stay. **To do:** a flag that ends early, and `unseated` in other changes |
+| The oracle of changes | It accepted any flags, and any `unseated` | It judges each flag that begins or ends, and each change of `unseated` in a grid that keeps its width |
 | The simulator's slow proxies | They no longer stalled in step | They do again |
 | `sidecar-frame-stops-a-node` | Servers probably dropped its frames early, for want of an introduction | It runs with and without one. It does not check that the introduction is accepted |
 | `starved-machines-stop-the-peak` | It had been closed on a simulation that was eased after it failed | The bug is open again |
