@@ -8,6 +8,7 @@
 //! The [accounts](gridlog_machine::parts::Costs::account_of) that ask share the budget equally. What one is admitted
 //! becomes its debt, each interval repays one share, and one that owes a share must wait. That takes
 //! an interval to settle, so a small reserve lets light users past a burst that has just begun.
+//! From format 5 on, the part of a share that an account does not owe repays the others.
 //!
 //! A transaction adds what its votes [bring](gridlog_machine::Payload), which its command does not
 //! show. [One more limiter](crate::transaction::growth) counts that.
@@ -87,11 +88,11 @@ impl BulkLimiter {
         &mut self,
         commands: &[BulkCommand],
         has_free_memory: impl Fn(PartitionId) -> bool,
-        log_ms: u64,
+        (format, log_ms): (LogFormat, u64),
         limit_bytes: u64,
     ) -> Vec<u32> {
         let budget = budget_bytes(limit_bytes);
-        self.repay(log_ms / BULK_INTERVAL_MS, budget);
+        self.repay(format, log_ms / BULK_INTERVAL_MS, budget);
         let held_back = commands.iter().filter(|it| {
             has_free_memory(it.account) && !self.admit(it.account, it.growth_bytes, budget)
         });
@@ -103,11 +104,11 @@ impl BulkLimiter {
         &mut self,
         account: PartitionId,
         growth_bytes: u64,
-        log_ms: u64,
+        (format, log_ms): (LogFormat, u64),
         limit_bytes: u64,
     ) -> bool {
         let budget = budget_bytes(limit_bytes);
-        self.repay(log_ms / BULK_INTERVAL_MS, budget);
+        self.repay(format, log_ms / BULK_INTERVAL_MS, budget);
         !self.admit(account, growth_bytes, budget)
     }
 
@@ -117,10 +118,10 @@ impl BulkLimiter {
         &mut self,
         id: PartitionId,
         growth_bytes: u64,
-        log_ms: u64,
+        (format, log_ms): (LogFormat, u64),
         limit_bytes: u64,
     ) -> bool {
-        if !self.hold_back_one(id, growth_bytes, log_ms, limit_bytes) {
+        if !self.hold_back_one(id, growth_bytes, (format, log_ms), limit_bytes) {
             return false;
         }
         let is_spent = *self.debt_bytes >= budget_bytes(limit_bytes);
@@ -157,7 +158,7 @@ impl BulkLimiter {
     }
 
     /// Repays the intervals that have passed.
-    fn repay(&mut self, interval: u64, budget: u64) {
+    fn repay(&mut self, format: LogFormat, interval: u64, budget: u64) {
         let passed =
             interval.saturating_sub(std::mem::replace(&mut self.interval.edit(), interval));
         if passed == 0 {
@@ -166,12 +167,27 @@ impl BulkLimiter {
         let repaid = budget.saturating_mul(passed);
         self.debt_bytes.set(self.debt_bytes.saturating_sub(repaid));
         self.reserve_used_bytes.set(0);
-        let share = repaid / self.accounts.len().max(1) as u64;
+        let share = match format >= LogFormat::V5 {
+            true => max_min_share(repaid, self.accounts.values().map(|it| it.debt_bytes).collect()),
+            false => repaid / self.accounts.len().max(1) as u64,
+        };
         self.accounts.retain(|_, account| {
             account.debt_bytes = account.debt_bytes.saturating_sub(share);
             account.debt_bytes > 0 || account.asked_in_interval + 1 == interval
         });
     }
+}
+
+/// The most that any one gets of `total`, if what the smaller debts do not need goes to the larger.
+fn max_min_share(mut total: u64, mut debts: Vec<u64>) -> u64 {
+    debts.sort_unstable();
+    for (&debt, sharers) in debts.iter().zip((1..=debts.len() as u64).rev()) {
+        if debt > total / sharers {
+            return total / sharers;
+        }
+        total -= debt;
+    }
+    u64::MAX
 }
 
 /// How much growth is admitted in each interval.
@@ -209,7 +225,7 @@ mod tests {
     fn admitted_in_turn(partitions: u16) -> Vec<u64> {
         let (mut limiter, mut admitted) = (BulkLimiter::default(), vec![0; partitions.into()]);
         for interval in 0..100 {
-            limiter.repay(interval, BUDGET);
+            limiter.repay(LogFormat::LATEST, interval, BUDGET);
             for id in 0..partitions {
                 while limiter.admit(PartitionId(id), LARGE, BUDGET) {
                     admitted[usize::from(id)] += LARGE;
@@ -230,6 +246,18 @@ mod tests {
             let budgets = admitted.iter().sum::<u64>() / BUDGET;
             assert!((95..=101).contains(&budgets), "{admitted:?}");
         }
+    }
+
+    #[test]
+    fn what_light_accounts_leave_unused_repays_a_heavy_one() {
+        let is_admitted_next = |format| {
+            let mut limiter = BulkLimiter::default();
+            assert!((1..=200).all(|id| limiter.admit(PartitionId(id), 1000, BUDGET)));
+            assert!(limiter.admit(PartitionId(0), LARGE, BUDGET));
+            limiter.repay(format, 1, BUDGET);
+            limiter.admit(PartitionId(0), LARGE, BUDGET)
+        };
+        assert_eq!([LogFormat::V4, LogFormat::V5].map(is_admitted_next), [false, true]);
     }
 
     #[test]

@@ -466,7 +466,12 @@ impl GlobalState {
         let Some(limit_bytes) = memory.smallest_limit_bytes() else { return Vec::new() };
         let has_free_memory = |account| !memory.in_force().stops(account);
         let commands = Vec::from_iter(commands.iter().map(|it| it.in_format(self.era.format())));
-        self.bulk.hold_back(&commands, has_free_memory, self.clock.now_ms(), limit_bytes)
+        self.bulk.hold_back(
+            &commands,
+            has_free_memory,
+            (self.era.format(), self.clock.now_ms()),
+            limit_bytes,
+        )
     }
 
     /// Whether this command for a moving partition must come again. Every lane of every shard must
@@ -486,7 +491,12 @@ impl GlobalState {
         let limit_bytes = self.memory.values().filter_map(ShardMemory::smallest_limit_bytes).min();
         limit_bytes.is_some_and(|limit_bytes| {
             let bytes = growth_bytes(command.bytes, command.width);
-            self.moving_bulk.hold_back_one(account(), bytes, self.clock.now_ms(), limit_bytes)
+            self.moving_bulk.hold_back_one(
+                account(),
+                bytes,
+                (format, self.clock.now_ms()),
+                limit_bytes,
+            )
         })
     }
 

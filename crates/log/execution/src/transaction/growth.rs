@@ -51,7 +51,7 @@ impl GrowthLimiter {
             &mut self.limiter,
             vote.account,
             vote.bytes,
-            *self.paced_us / 1000,
+            (format, *self.paced_us / 1000),
             limit_bytes,
         ) {
             return true;
