@@ -63,6 +63,13 @@ def undelete_a_tree_with_a_lease(ask: Ask, volume: str, other: str) -> None:
     ask("set_attr", path=f"{volume}/work/lock")
 
 
+def commit_across_a_boundary(ask: Ask, volume: str, other: str) -> None:
+    paths = [f"{volume}/a", f"{volume}/zebra"]
+    ask("txn", ops=[{"op": "create", "path": path} for path in paths])
+    ask("txn", ops=[{"op": "lease_acquire", "path": path, "ttl_ms": 600_000} for path in paths])
+    ask("mkdir", path=f"{volume}/zoo/cage/floor", parents=True)
+
+
 def exchange_and_move_large_records(ask: Ask, volume: str, other: str) -> None:
     paths = [f"{volume}/a", f"{volume}/zebra", f"{other}/b"]
     for path in paths:
@@ -99,6 +106,7 @@ RULES = [
     stop_collecting_with_dead_files,
     delete_a_tree_with_a_lease,
     undelete_a_tree_with_a_lease,
+    commit_across_a_boundary,
     exchange_and_move_large_records,
     move_large_records_through_a_trash,
 ]

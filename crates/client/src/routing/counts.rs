@@ -1,12 +1,13 @@
 //! How often operations have left the fast path, which is one request to one partition.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_metadata::api::Redirect;
 
-const REDIRECTS: [Redirect; 12] = [
+const REDIRECTS: [Redirect; 13] = [
     Redirect::Misrouted,
     Redirect::NeedsHome,
     Redirect::NeedsHolders,
@@ -19,6 +20,7 @@ const REDIRECTS: [Redirect; 12] = [
     Redirect::Moved,
     Redirect::Paused,
     Redirect::NeedsTrueCommand,
+    Redirect::NeedsLockAt { depth: 1 },
 ];
 
 /// Each operation counts at most once in each number, however many steps it takes.
@@ -51,7 +53,10 @@ impl Event {
         match self {
             Event::Transaction => 0,
             Event::AskedForRoutes => 1,
-            Event::Redirected(redirect) => 2 + redirect as usize,
+            Event::Redirected(redirect) => {
+                let is_same = |it| discriminant(it) == discriminant(&redirect);
+                2 + REDIRECTS.iter().position(is_same).expect("every kind is listed")
+            }
         }
     }
 }

@@ -32,6 +32,26 @@ pub struct Moment {
 }
 
 impl Moment {
+    /// The most [late positions](Self::first_late_position) that a command gets.
+    pub const MAX_LATE_WIDTH: u32 = 129;
+
+    /// How many positions the log leaves free before each vote on the command. One that is a single
+    /// position wide needs none, since it has `commit`.
+    pub fn late_width(&self) -> u32 {
+        let has_any = self.format >= LogFormat::V5 && self.width > 1;
+        if has_any { self.width.min(Self::MAX_LATE_WIDTH) } else { 0 }
+    }
+
+    /// The first of [`late_width`](Self::late_width) positions that the command owns, and that are above
+    /// those of all that took effect before it. Take several versions or fencing tokens from these.
+    /// They lie just before `commit`, unless the command takes effect at its own position.
+    pub fn first_late_position(&self) -> Position {
+        match self.late_width() {
+            0 => self.position,
+            width => self.position.max(Position(self.commit.0.saturating_sub(width.into()))),
+        }
+    }
+
     /// The moment of a command that does not wait, in a partition that may grow. It is for tests
     /// and tools that run a state machine without a log.
     pub const fn new(position: Position, width: u32, log_ms: u64, wall_ms: u64) -> Moment {

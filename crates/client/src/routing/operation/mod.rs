@@ -46,6 +46,8 @@ pub struct Operation {
     command: Vec<u8>,
     /// The true command, while `command` is its [stand-in](api::Options::as_stand_in).
     withheld: Option<Vec<u8>>,
+    /// Whether `command` says [how much it locks](api::Options::locking_at).
+    has_lock_depth: bool,
     number: Option<CallerNumber>,
     limits: Limits,
     deadline: Time,
@@ -157,6 +159,7 @@ impl Operation {
         Operation {
             command,
             withheld: None,
+            has_lock_depth: false,
             number: None,
             limits: Limits::default(),
             deadline,
@@ -296,6 +299,7 @@ impl Operation {
         if self.is_import() {
             self.mark_atomic();
         }
+        self.narrow_locks(cache);
         let route = self.route(cache);
         if matches!(route, Route::Many(_)) {
             self.count(cache, Event::Transaction);

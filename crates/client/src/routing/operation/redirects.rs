@@ -1,6 +1,6 @@
 //! What an operation does about each reply that is not its outcome.
 
-use gridlog_metadata::api::{Op, Options, Redirect, Reply, Txn, decode_command};
+use gridlog_metadata::api::{Op, Options, Redirect, Reply, Txn, decode_command, partition_of};
 use gridlog_protocol::{MAX_PARTICIPANTS, Participants, PartitionId, codec};
 
 use super::tasks::Task;
@@ -40,6 +40,7 @@ impl Operation {
             Redirect::NeedsTrueCommand => {
                 self.withheld.take().into_iter().for_each(|command| self.command = command);
             }
+            Redirect::NeedsLockAt { depth } => self.lock_at(depth),
             Redirect::Moved => self.on_moved(),
             Redirect::Paused => self.needs.transaction = true,
             Redirect::SpansRanges => self.on_spans_ranges(cache),
@@ -115,6 +116,30 @@ impl Operation {
     fn ask_for_holders(&mut self) {
         self.needs.homes = true;
         self.tasks.extend(held_paths_of(op_of(&self.command)).into_iter().map(Task::AskHolders));
+    }
+
+    /// In a split volume, a `mkdir` with parents or an `undelete` first tries to lock only its own path.
+    pub(super) fn narrow_locks(&mut self, cache: &RouteCache) {
+        let path = match op_of(&self.command) {
+            Op::MakeAll { path, .. } => path,
+            // The depth takes the place of this limit.
+            Op::Undelete { to, .. }
+                if self.limits.most_carried_bytes == Options::default().most_carried_bytes =>
+            {
+                to
+            }
+            _ => return,
+        };
+        if !self.has_lock_depth && cache.may_be_split(partition_of(path)) {
+            self.lock_at(path.matches('/').count().try_into().unwrap_or(u16::MAX));
+        }
+    }
+
+    fn lock_at(&mut self, depth: u16) {
+        let (op, options) = decode_command(&self.command).expect("this library has encoded it");
+        let mut command = codec::encode(&op);
+        options.locking_at(depth).append_to(&mut command);
+        (self.command, self.has_lock_depth) = (command, true);
     }
 
     fn on_keeps_trash(&mut self) {

@@ -52,6 +52,8 @@ enum Body {
         charge: Option<VoteCharge>,
         /// With the account that grows, and the log time at which the vote was cast.
         payload: Option<(Payload, PartitionId, u64)>,
+        /// The command's [`late_width`](gridlog_machine::Moment::late_width).
+        late_width: u32,
     },
     Abort {
         transaction: Position,
@@ -65,6 +67,7 @@ enum Body {
         client: ClientId,
         caller: Option<ClientId>,
         votes: Vec<u8>,
+        late_width: u32,
     },
 }
 
@@ -97,10 +100,20 @@ impl Submission {
         turn: u8,
         vote: &Bytes,
         charge: Option<VoteCharge>,
+        late_width: u32,
     ) -> Submission {
         let vote = vote.clone();
-        let body =
-            Body::Vote { transaction, client, caller, voter, turn, vote, charge, payload: None };
+        let body = Body::Vote {
+            transaction,
+            client,
+            caller,
+            voter,
+            turn,
+            vote,
+            charge,
+            payload: None,
+            late_width,
+        };
         Submission { recipients: participants.clone(), body }
     }
 
@@ -193,6 +206,9 @@ impl Submission {
         {
             batch.push_broadcast(&Broadcast::OnBehalf { transaction, session });
         }
+        if let Body::Vote { late_width, .. } | Body::FirstVotes { late_width, .. } = self.body {
+            batch.skip_positions(late_width);
+        }
         batch.push_addressed(&self.recipients, &self.record(), placement, epoch);
     }
 
@@ -223,11 +239,17 @@ impl Submission {
                     turn: 0,
                     vote,
                     payload: None,
+                    late_width,
                     ..
                 } if is_wide && vote.len() <= MOST_COMBINED_VOTE_BYTES => {
                     let index = *filling.entry(transaction).or_insert_with(|| {
-                        let body =
-                            Body::FirstVotes { transaction, client, caller, votes: Vec::new() };
+                        let body = Body::FirstVotes {
+                            transaction,
+                            client,
+                            caller,
+                            votes: Vec::new(),
+                            late_width,
+                        };
                         records.push(Submission { recipients, body });
                         records.len() - 1
                     });

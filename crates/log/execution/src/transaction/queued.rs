@@ -218,8 +218,15 @@ impl Queued {
         let charge = self.charge_for::<S>(vote);
         let caller = (S::PARTS.routing.on_behalf_of)(&self.command).map(ClientId);
         let transaction = (self.position(), self.arrival.client, caller);
-        let record =
-            Submission::vote(&self.participants, transaction, self.own, self.turn(), vote, charge);
+        let record = Submission::vote(
+            &self.participants,
+            transaction,
+            self.own,
+            self.turn(),
+            vote,
+            charge,
+            self.arrival.at.late_width(),
+        );
         let here = self.participants[usize::from(self.own)];
         let account = || S::PARTS.costs.account_in(self.arrival.at.format, here, &self.command);
         record.with_payload((S::PARTS.costs.payload_of)(vote), account, cast_ms)

@@ -64,6 +64,11 @@ impl BatchBuilder {
         self.shards_width += command.width;
     }
 
+    /// Leaves positions free before the next command or addressed record.
+    pub fn skip_positions(&mut self, count: u32) {
+        self.shards_width += count;
+    }
+
     /// Adds one copy of `record` for each shard that holds or follows any of `recipients`, which
     /// must all differ. `placement` must be that of `epoch`.
     ///

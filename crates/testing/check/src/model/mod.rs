@@ -32,10 +32,15 @@ pub struct Circumstances {
 
 impl Circumstances {
     /// Those of `op` in a real log. An identifier is the command's own position, and a version or a
-    /// token is the position at which it takes effect.
+    /// token is the position at which it takes effect. The steps of a `txn` take its late positions.
     pub fn in_log(op: Op<'_>, at: Moment) -> Circumstances {
         let takes_commit = matches!(op.general(), Op::Update { .. } | Op::Lease { .. });
-        let number = if takes_commit { at.commit } else { at.position }.0;
+        let number = match op {
+            Op::Txn { .. } => at.first_late_position(),
+            _ if takes_commit => at.commit,
+            _ => at.position,
+        }
+        .0;
         Circumstances { number, log_ms: at.log_ms, wall_ms: at.wall_ms, has_free_memory: true }
     }
 }

@@ -6,6 +6,7 @@ mod details;
 mod forcing;
 mod general;
 mod layout;
+mod lock_depth;
 mod reply;
 mod trash;
 mod txn;

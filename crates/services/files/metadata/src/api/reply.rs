@@ -211,6 +211,8 @@ pub enum Redirect {
     Paused,
     /// It is a [stand-in](Options::as_stand_in), and the log is of format 5. Send what it stands for.
     NeedsTrueCommand,
+    /// It has locked too little. Send it [with this depth](Options::locking_at).
+    NeedsLockAt { depth: u16 },
 }
 
 /// The entries of one range that follow a page's `after`.

@@ -4,6 +4,8 @@
 //!
 //! - A recursive delete ignored the leases below it, and collection could stop while files were owed.
 //! - An undelete brought leases back, and no write followed a lease beyond the longest legal path.
+//! - A compound write took its numbers from its own position, and was sent back if it had been overtaken.
+//! - A `mkdir` with parents and an undelete locked their whole volume.
 //! - A new term for a trash needed all its holders.
 //! - Split directories expired from a trash only in the reaper's steps, one in each.
 //! - A subtree that was being freed stayed tied to the name of a queue that had been closed.

@@ -23,7 +23,7 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
     if locks.is_estimate() && estimate(command, locks) {
         return;
     }
-    let Ok(Command { op, path, options }) = Command::parse(command) else { return };
+    let Ok(command @ Command { op, path, options }) = Command::parse(command) else { return };
     let format = locks.format();
     match op.general() {
         _ if op.is_read() || path.is_root() => {}
@@ -31,7 +31,7 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         // This flag did not decode then.
         _ if options.is_atomic && format < LogFormat::V4 => {}
         _ if is_compound(&op) => {
-            Compound::parse(format, op, path).iter().for_each(|it| add_steps(it, locks))
+            Compound::parse(format, command).iter().for_each(|it| add_steps(it, locks))
         }
         Op::Check { .. } | Op::CollectForget { .. } => {}
         Op::Update { .. } | Op::SetDirectory { .. } | Op::Lease { .. } => add_entry(path, locks),
@@ -73,10 +73,12 @@ fn add_steps(compound: &Compound<'_>, locks: &mut Locks) {
     for step in &compound.steps {
         match step.op.general() {
             Op::Check { .. } | Op::Lease { .. } | Op::Update { .. } => add_entry(step.path, locks),
-            // The command does not show which directories are missing, and the trash has no keys.
-            Op::MakeAll { .. } | Op::Undelete { .. } => {
-                add_subtree((1..step.path.depth()).fold(step.path, |it, _| it.parent()), locks);
+            Op::MakeAll { .. } => add_subtree(ancestor(step.path, compound.lock_depth), locks),
+            Op::Undelete { id, .. } if compound.lock_depth > 1 => {
+                add_subtree(step.to, locks);
+                add_trash_entry(ancestor(step.to, 1), id, locks);
             }
+            Op::Undelete { .. } => add_subtree(ancestor(step.path, 1), locks),
             _ => {
                 add_subtree(step.path, locks);
                 if step.to != step.path {
@@ -85,6 +87,19 @@ fn add_steps(compound: &Compound<'_>, locks: &mut Locks) {
             }
         }
     }
+}
+
+/// The path's first `depth` names, or all of it.
+fn ancestor(path: Path<'_>, depth: usize) -> Path<'_> {
+    (depth..path.depth()).fold(path, |it, _| it.parent())
+}
+
+/// The key is below the empty name, which no entry has. So a lock on the volume covers its trash.
+fn add_trash_entry(volume: Path<'_>, id: u64, locks: &mut Locks) {
+    locks.add_key_with(|key| {
+        append_key(volume, key);
+        key.extend([SEPARATOR; 2].into_iter().chain(id.to_be_bytes()));
+    });
 }
 
 fn add_entry(path: Path<'_>, locks: &mut Locks) {

@@ -573,10 +573,10 @@ impl Namespace {
     /// a lease.
     #[inline(never)]
     fn write_if_unusual(&mut self, at: Moment, command: &[u8]) -> Result<Option<Reply>, Refusal> {
-        let Command { op, path, options } = Command::parse(command)?;
+        let command @ Command { op, path, options } = Command::parse(command)?;
         format_4::check_is_meant(at, options)?;
         self.check_follows_lease(op, path)?;
-        match (is_compound(&op) || self.would_trash(&op)).then(|| self.write_compound(at, op, path))
+        match (is_compound(&op) || self.would_trash(&op)).then(|| self.write_compound(at, command))
         {
             Some(Reply::Redirect(Redirect::NeedsHome)) if !is_compound(&op) => {
                 Err(Redirect::KeepsTrash.into())

@@ -122,6 +122,7 @@ impl Service {
     pub fn log_vote(&mut self, transaction: Position) -> bool {
         let Some(undecided) = self.log.undecided.get_mut(&transaction) else { return false };
         let Some((voter, bytes)) = undecided.cast.pop_front() else { return false };
+        self.at.position.0 += u64::from(Moment { width: undecided.width, ..self.at }.late_width());
         let position = self.at.position;
         undecided.votes.push(Vote { voter, position, bytes: bytes.into() });
         let undecided = undecided.clone();

@@ -257,7 +257,8 @@ impl Namespace {
         actions: &mut Actions,
     ) {
         let RenameEffect { rename, moved, target_owner, .. } = effect;
-        let (record, id) = (&moved.source.record, EntryId(moved.source.record.id));
+        let record = &self.with_omitted_details(&moved.source.record, moved, rename.from);
+        let id = EntryId(record.id);
         let old_parent = self.layout.get(id).map(|split| split.row.parent);
         let is_new_home = self.partition == partition_of(rename.to.as_str());
         if old_parent.is_none() && !is_new_home && self.partition != *target_owner {

@@ -116,8 +116,7 @@ impl<R: Into<Refusal>> From<R> for Halt {
 impl<'a> Request<'a> {
     /// Fails with the reply to a command that is malformed.
     fn parse(at: Moment, command: &'a [u8]) -> Result<Self, Reply> {
-        let command @ Command { op, path, options } =
-            Command::parse(command).map_err(Reply::Err)?;
+        let command @ Command { op, options, .. } = Command::parse(command).map_err(Reply::Err)?;
         if format_3::governs(at) {
             format_3::check_is_known(op, options).map_err(Reply::Err)?;
         }
@@ -125,7 +124,7 @@ impl<'a> Request<'a> {
         format_4::check_is_meant(at, options).map_err(Reply::Redirect)?;
         match is_compound(&op) || options.may_trash {
             true if op.width() > at.width => Err(Reply::Err(Error::Invalid)),
-            true => Compound::parse(at.format, op, path).map(Request::Compound),
+            true => Compound::parse(at.format, command).map(Request::Compound),
             false => Self::of_single(at, command).map_err(Reply::Err),
         }
     }

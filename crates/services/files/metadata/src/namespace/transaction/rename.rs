@@ -22,6 +22,7 @@ use crate::change::Aftermath;
 use crate::namespace::quota::Room;
 use crate::namespace::rename::{Move, Rename};
 use crate::namespace::{Namespace, format_4};
+use crate::path::Path;
 use crate::store::{DirectoryId, Names, Place, Record, Subtrees, Usage};
 
 /// A rename may add this much memory without being paced, as any small write may.
@@ -219,6 +220,7 @@ impl Namespace {
             _ => {}
         }
         if let Some(renewed) = renewed.as_ref().filter(|_| self.partition == *target_owner) {
+            let renewed = &self.with_omitted_details(renewed, moved, rename.to);
             self.check_can_set(rename.to, Some(renewed))?;
             self.set_entry(rename.to, Some(renewed));
         } else if let (Some(renewed), Cargo::SplitDirectory(_)) = (renewed, cargo) {
@@ -226,6 +228,19 @@ impl Namespace {
         }
         effect.departure.inspect(|&at| self.note_departure(rename, at));
         Ok(())
+    }
+
+    /// A record of the entry that moves. If the votes left its details out, this partition has them at `path`.
+    pub(super) fn with_omitted_details(
+        &self,
+        record: &Record,
+        moved: &Move,
+        path: Path<'_>,
+    ) -> Record {
+        let place =
+            (moved.source.omitted_bytes > 0).then(|| self.store.locate(path).ok()).flatten();
+        let whole = place.as_ref().and_then(Place::record).unwrap_or(record);
+        Record { details: whole.details.clone(), ..record.clone() }
     }
 
     /// As [`apply_rename`](Self::apply_rename), for one whose replaced file goes to no trash.

@@ -228,7 +228,7 @@ impl Namespace {
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) -> Option<Place<'a>> {
-        self.state_place(end, path, self.locate(path), transaction, vote)
+        self.state_place((end, path), |_| false, transaction, vote)
     }
 
     /// The same for a write that does not depend on a file's details. Large ones are left out, since a
@@ -240,29 +240,28 @@ impl Namespace {
         transaction: &Transaction<'_>,
         vote: &mut Statement,
     ) -> Option<Place<'a>> {
-        match self.locate(path) {
-            Ok(place) if is_large_file(&place) => {
-                let mut found = self.found(&place)?;
+        self.state_place((end, path), is_large_file, transaction, vote)
+    }
+
+    /// The same, without the large details of an entry for which `may_omit` holds.
+    pub(super) fn state_place<'a>(
+        &self,
+        (end, path): (End, Path<'a>),
+        may_omit: impl Fn(&Place<'a>) -> bool,
+        transaction: &Transaction<'_>,
+        vote: &mut Statement,
+    ) -> Option<Place<'a>> {
+        let place = self.locate(path);
+        let split = match &place {
+            Ok(place) if large_details_bytes(place).is_some() && may_omit(place) => {
+                let mut found = self.found(place)?;
                 let whole_bytes = found.charged_bytes();
                 found.record.details = Default::default();
                 let omitted_bytes = (whole_bytes - found.charged_bytes()) as u16;
                 vote.say(Fact::Entry(end, Ok(Some(found))));
                 vote.say(Fact::Omitted(end, omitted_bytes));
-                Some(place)
+                place.contents().and_then(|contents| self.split(contents))
             }
-            place => self.state_place(end, path, place, transaction, vote),
-        }
-    }
-
-    fn state_place<'a>(
-        &self,
-        end: End,
-        path: Path<'a>,
-        place: Result<Place<'a>, Refusal>,
-        transaction: &Transaction<'_>,
-        vote: &mut Statement,
-    ) -> Option<Place<'a>> {
-        let split = match &place {
             Ok(place) => {
                 vote.say(Fact::Entry(end, Ok(self.found(place))));
                 if let Some(bytes) = large_details_bytes(place) {

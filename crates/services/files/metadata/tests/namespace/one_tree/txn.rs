@@ -14,7 +14,22 @@ fn holds(path: &str, token: Option<u64>) -> Op<'_> {
     Op::Check { path, guard: Guard { token, ..Guard::default() }, is_absent: false }
 }
 
+fn locking_at(depth: u16, op: Op<'_>) -> Vec<u8> {
+    let mut command = codec::encode(&op);
+    Options::default().locking_at(depth).append_to(&mut command);
+    command
+}
+
 impl Service {
+    fn begin_locking_at(&mut self, depth: u16, op: Op<'_>) -> gridlog_machine::Position {
+        self.at.width = op.width();
+        self.begin_bytes(&[home(), B], &locking_at(depth, op))
+    }
+
+    fn must_wait(&self, op: Op<'_>) -> bool {
+        self.is_locked(&[B], &codec::encode(&op), false)
+    }
+
     fn txn(&mut self, steps: &[Op<'_>]) -> Outcome {
         self.run(Txn::from_iter(steps.iter().copied()).op())
     }
@@ -79,6 +94,7 @@ fn a_transaction_that_a_write_has_overtaken_lowers_no_version_and_no_token() {
     let mut service = Service::with(&["/v/", "/v/f"]);
     let position = service.next_command().position;
     service.run(resize("/v/f", 1, None)).unwrap();
+    service.at.position.0 += 3;
     let waited = gridlog_machine::Moment { position, width: 3, ..service.next_command() };
     let mut run = |step| {
         let (command, mut result) = (codec::encode(&Txn::from_iter([step]).op()), Vec::new());
@@ -90,7 +106,8 @@ fn a_transaction_that_a_write_has_overtaken_lowers_no_version_and_no_token() {
         );
         decode_exactly(&result)
     };
-    assert_eq!(run(resize("/v/f", 2, None)), redirect(Redirect::Busy));
+    let changed = vec![StepAnswer::Changed { version: waited.commit.0 - 2 }];
+    assert_eq!(run(resize("/v/f", 2, None)), Reply::Ok(Answer::Txn(Ok(changed))));
     let leased = vec![StepAnswer::Leased { token: waited.commit.0 }];
     assert_eq!(
         run(Op::LeaseAcquire { path: "/v/f", ttl_ms: 1 }),
@@ -179,20 +196,58 @@ fn a_watcher_sees_only_its_own_steps() {
 }
 
 #[test]
-fn a_transaction_whose_records_fit_no_vote_is_refused_at_once() {
-    let mut service = spread(&[]);
-    service.log.is_checked = false;
-    let paths = Vec::from_iter((0..2 * MAX_TXN_STEPS).map(|number| format!("/v/{number}")));
-    let fields = Fields { data: Some(&[0; MAX_DATA_BYTES]), ..Fields::default() };
-    // Unlike a file's, a directory's details are always stated.
-    let kind = Kind::Directory;
-    paths.iter().for_each(|path| _ = service.run(Op::Make { path, kind, fields }).unwrap());
-    let txn = Txn::from_iter(paths.chunks(2).map(|pair| exchange(&pair[0], &pair[1])));
-    let command = codec::encode(&txn.op());
-    assert!(Namespace::extra_footprint(&command) >= 128 << 10);
-    let undecided = service.begin(&[A, B], txn.op());
-    assert_eq!(service.finish(undecided), redirect(Redirect::TooLarge));
-    assert!(matches!(service.send_to(A, txn.op()), Reply::Ok(Answer::Txn(Ok(_)))));
+fn the_largest_directories_can_be_exchanged_in_every_step_and_keep_their_details() {
+    for (other, is_split) in [("b", false), ("z", false), ("b", true), ("z", true)] {
+        let mut service = spread(&[]);
+        service.log.is_checked = false;
+        let pair = |number| [format!("/v/a{number}"), format!("/v/{other}{number}")];
+        let paths = Vec::from_iter((0..MAX_TXN_STEPS).flat_map(pair));
+        for (byte, path) in (0..).zip(&paths) {
+            let fields = Fields { data: Some(&[byte; MAX_DATA_BYTES]), ..Fields::default() };
+            service.run(Op::Make { path, kind: Kind::Directory, fields }).unwrap();
+            if is_split {
+                service.split(path);
+            }
+        }
+        let before = Vec::from_iter(paths.iter().map(|path| service.run(Op::StatFull { path })));
+        let txn = Txn::from_iter(paths.chunks(2).map(|pair| exchange(&pair[0], &pair[1])));
+        assert!(Namespace::extra_footprint(&codec::encode(&txn.op())) >= 128 << 10);
+        let undecided = service.begin(&[home(), A, B], txn.op());
+        let reply = service.finish(undecided);
+        assert!(matches!(reply, Reply::Ok(Answer::Txn(Ok(_)))), "{reply:?}");
+        for (index, path) in paths.iter().enumerate() {
+            assert_eq!(service.run(Op::StatFull { path }), before[index ^ 1]);
+        }
+        gridlog_metadata::check_invariants(service.partitions.values()).unwrap();
+    }
+}
+
+#[test]
+fn a_mkdir_with_parents_locks_only_what_it_makes() {
+    let mut service = spread(&["/v/z/"]);
+    let op = Op::MakeAll { path: "/v/z/a/b/c", fields: Fields::default() };
+    let too_narrow = service.begin_locking_at(5, op);
+    assert_eq!(service.finish(too_narrow), redirect(Redirect::NeedsLockAt { depth: 3 }));
+    let undecided = service.begin_locking_at(3, op);
+    assert!(service.must_wait(create("/v/z/a", 0)) && service.must_wait(delete("/v/z")));
+    assert!(!service.must_wait(create("/v/z/b", 0)));
+    assert!(matches!(service.finish(undecided), Reply::Ok(Answer::MadeAll { created: 3, .. })));
+}
+
+#[test]
+fn an_undelete_locks_only_its_target_and_its_entry_in_the_trash() {
+    let mut service = spread(&["/v/y"]);
+    let (id, keep) = (service.stat("/v/y").unwrap().id, Op::TrashSet { path: "/v", keep_s: 60 });
+    service.run(keep).unwrap();
+    let too_early = service.begin_locking_at(2, Op::Undelete { id, to: "/v/z" });
+    assert_eq!(service.finish(too_early), redirect(Redirect::NeedsLockAt { depth: 1 }));
+    service.run(delete("/v/y")).unwrap();
+    let undecided = service.begin_locking_at(2, Op::Undelete { id, to: "/v/z" });
+    assert!(service.must_wait(create("/v/z", 0)) && service.must_wait(keep));
+    assert!(!service.must_wait(create("/v/y", 0)));
+    let rival = |id| locking_at(2, Op::Undelete { id, to: "/v/x" });
+    assert_eq!([id, id + 1].map(|id| service.is_locked(&[B], &rival(id), true)), [true, false]);
+    assert!(matches!(service.finish(undecided), Reply::Ok(_)));
 }
 
 #[test]
@@ -213,12 +268,13 @@ fn each_lease_of_a_transaction_has_a_token_of_its_own_above_all_earlier_ones() {
     service.at.position.0 += 5;
     let mut token = service.acquire("/v/b", 100).unwrap();
     service.run(Op::LeaseRelease { path: "/v/b", token }).unwrap();
-    let waited =
-        gridlog_machine::Moment { position, width: 5, commit: service.at.position, ..service.at };
+    service.at.position.0 += 5;
+    let waited = gridlog_machine::Moment { position, width: 5, ..service.next_command() };
     let mut result = Vec::new();
     service.partition(A).apply(waited, &codec::encode(&overtaken.op()), &mut result);
-    assert_eq!(decode_exactly(&result), redirect(Redirect::Busy));
-    for answer in service.committed(&all) {
+    let Reply::Ok(Answer::Txn(Ok(after_waiting))) = decode_exactly(&result) else { panic!() };
+    service.at.log_ms += 101;
+    for answer in after_waiting.into_iter().chain(service.committed(&all)) {
         let StepAnswer::Leased { token: next } = answer else { panic!("{answer:?}") };
         assert!(std::mem::replace(&mut token, next) < next);
     }

@@ -71,6 +71,7 @@ struct Case<'a> {
     moves: &'a Moves<'a>,
     legs: &'a [Evidence<'a>],
     whole: &'a Evidence<'a>,
+    lock_depth: usize,
 }
 
 type Verdict<'a> = Result<(StepEffect<'a>, Answer), Halt>;
@@ -152,9 +153,12 @@ impl Compound<'_> {
             whole.home(self.ends()[1])?;
         }
         // A token must name one lease, so several cannot all have the commit point. Each takes its step's
-        // position, which is too low if another lease has come and gone while the command waited.
+        // position. In format 4 that is too low if another lease has come and gone while the command waited.
         let has_several_leases = self.steps.iter().filter(|step| step.acquires()).count() > 1;
-        if has_several_leases && whole.reports.iter().any(|(_, report)| report.has_waited) {
+        if format_4::governs(at)
+            && has_several_leases
+            && whole.reports.iter().any(|(_, report)| report.has_waited)
+        {
             return Err(Redirect::Busy.into());
         }
         if let Some(&voter) = whole.deferring.iter().min() {
@@ -167,11 +171,19 @@ impl Compound<'_> {
         {
             // The first position may be the commit point, which old entries below a moved directory show.
             let skipped = self.is_txn || matches!(step.op, Op::Exchange { .. });
-            let position = Position(at.position.0 + u64::from(skipped) + index as u64);
+            let first = if skipped { at.first_late_position().0 + 1 } else { at.position.0 };
+            let position = Position(first + index as u64);
             let spare = Position(position.0 + self.steps.len() as u64);
             let commit = if has_several_leases && step.acquires() { position } else { at.commit };
-            let case =
-                Case { at: Moment { position, commit, ..at }, spare, step, moves, legs, whole };
+            let case = Case {
+                at: Moment { position, commit, ..at },
+                spare,
+                step,
+                moves,
+                legs,
+                whole,
+                lock_depth: self.lock_depth,
+            };
             let gains = growth.gains;
             let (effect, answer) = case.judge(&mut growth).map_err(|halt| match halt {
                 Halt::Refused(refusal) => NoPlan::Refused(self.refusal(index, refusal)),
@@ -202,8 +214,8 @@ fn settled(judged: Result<(Effect<'_>, Reply), Halt>) -> Result<(Effect<'_>, Ans
     }
 }
 
-/// Several entries get versions at one commit point, so each takes a position of the command's. If a
-/// later write has overtaken the command, that position is too low, and the client must send it again.
+/// Several entries get versions at one commit point, so each takes a position of the command's. In format 4
+/// that is too low if a later write has overtaken the command, and the client must send it again.
 fn check_rises(old: &Record, new: Position) -> Result<(), Refusal> {
     if old.version < new.0 { Ok(()) } else { Err(Redirect::Busy.into()) }
 }
@@ -378,8 +390,16 @@ impl<'a> Case<'a> {
     }
 
     fn undelete(&self, id: u64, growth: &mut NetGrowth<'a>) -> Verdict<'a> {
-        self.legs[0].entry(End::Source)?;
-        if self.whole.reports.iter().all(|(_, report)| report.expiry_ms <= Some(self.at.log_ms)) {
+        let mut expiries = self.whole.reports.iter().map(|(_, report)| report.expiry_ms);
+        let source = self.legs[0].entry(End::Source);
+        // Only a lock on the volume keeps a delete from putting the entry there before the commit point.
+        let is_absent =
+            !matches!(source, Err(Refusal::Redirect(_))) && expiries.clone().all(|it| it.is_none());
+        if is_absent && self.lock_depth > 1 && !self.whole.participants.is_empty() {
+            return Err(Redirect::NeedsLockAt { depth: 1 }.into());
+        }
+        source?;
+        if expiries.all(|it| it <= Some(self.at.log_ms)) {
             return Err(Error::NotFound.into());
         }
         let (effect, answer) = self.judge_move(0, growth)?;
@@ -403,6 +423,9 @@ impl<'a> Case<'a> {
         let stated = reports.find_map(|(voter, report)| Some((*voter, report.existing_depth?)));
         let (owner, existing_depth) =
             stated.filter(|it| it.1 < path.depth()).ok_or(Error::Invalid)?;
+        if existing_depth + 1 < self.lock_depth {
+            return Err(Redirect::NeedsLockAt { depth: existing_depth as u16 + 1 }.into());
+        }
         let catalogue = (existing_depth == 0).then_some(ROOT_PARTITION);
         if catalogue.is_some_and(|it| !evidence.includes(it)) {
             return Err(Redirect::NeedsHolders.into());

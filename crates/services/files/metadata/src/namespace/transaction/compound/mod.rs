@@ -49,6 +49,8 @@ pub struct Compound<'a> {
     is_txn: bool,
     /// The path of the trash of the volume that is written.
     trash: String,
+    /// For a `mkdir` with parents or an `undelete`: see [`locking_at`](crate::api::Options::locking_at).
+    pub lock_depth: usize,
 }
 
 pub struct Step<'a> {
@@ -149,14 +151,16 @@ impl<'a> Step<'a> {
 
 impl<'a> Compound<'a> {
     /// Fails with the reply to a command that is malformed.
-    pub fn parse(format: LogFormat, op: Op<'a>, path: Path<'a>) -> Result<Compound<'a>, Reply> {
+    pub fn parse(format: LogFormat, command: Command<'a>) -> Result<Compound<'a>, Reply> {
+        let Command { op, path, options } = command;
+        let lock_depth = options.lock_depth(format);
         let trash = trash_of(volume_of(op.destination().unwrap_or(op.path())));
         let Op::Txn { count, steps: encoded, .. } = op else {
             let step = Step::parse(format, op, &trash).map_err(|error| match op {
                 Op::MakeAll { .. } => Reply::Ok(Answer::MadeAll { id: 0, version: 1, created: 0 }),
                 _ => Reply::Err(error),
             })?;
-            return Ok(Compound { steps: vec![step], is_txn: false, trash });
+            return Ok(Compound { steps: vec![step], is_txn: false, trash, lock_depth });
         };
         let invalid = Reply::Err(Error::Invalid);
         if path.depth() != 1
@@ -172,7 +176,11 @@ impl<'a> Compound<'a> {
             let refused = Reply::Ok(Answer::Txn(Err(StepError { index, error: Error::Invalid })));
             steps.push(step.filter(|step| step.may_follow(&steps, path)).ok_or(refused)?);
         }
-        if rest.is_empty() { Ok(Compound { steps, is_txn: true, trash }) } else { Err(invalid) }
+        if rest.is_empty() {
+            Ok(Compound { steps, is_txn: true, trash, lock_depth })
+        } else {
+            Err(invalid)
+        }
     }
 
     /// A path in each volume that it names: the source's, and the target's.
@@ -204,9 +212,9 @@ impl<'a> Compound<'a> {
 impl Namespace {
     /// Carries out a compound write that was sent to this partition alone.
     #[inline(never)]
-    pub(in crate::namespace) fn write_compound(&mut self, at: Moment, op: Op, path: Path) -> Reply {
-        let compound = match Compound::parse(at.format, op, path) {
-            _ if op.width() > at.width => return Reply::Err(Error::Invalid),
+    pub(in crate::namespace) fn write_compound(&mut self, at: Moment, command: Command) -> Reply {
+        let compound = match Compound::parse(at.format, command) {
+            _ if command.op.width() > at.width => return Reply::Err(Error::Invalid),
             Ok(compound) => compound,
             Err(reply) => return reply,
         };

@@ -192,7 +192,7 @@ impl Namespace {
         }
     }
 
-    /// States one end of a leg. A file's large details are left out unless the leg needs them.
+    /// States one end of a leg. An entry's large details are left out unless the leg needs them.
     fn state_end<'a>(
         &self,
         (end, path): (End, Path<'a>),
@@ -200,10 +200,15 @@ impl Namespace {
         voter: &Voter<'_>,
         leg: &mut Statement,
     ) -> Option<Place<'a>> {
-        match needs_details || format_4::governs(voter.at) {
-            true => self.state_path(end, path, voter.transaction, leg),
-            false => self.state_path_in_outline(end, path, voter.transaction, leg),
-        }
+        // A directory that is not split travels as an export, which has its details.
+        let is_exported = |place: &Place<'_>| {
+            matches!(end, End::Source)
+                && place.contents().is_some_and(|it| self.split(it).is_none())
+        };
+        let may_omit = |place: &Place<'a>| {
+            !format_4::governs(voter.at) && (!needs_details || is_exported(place))
+        };
+        self.state_place((end, path), may_omit, voter.transaction, leg)
     }
 
     fn state_step(&mut self, step: &Step<'_>, voter: &mut Voter<'_>) -> [Statement; 2] {
