@@ -1,5 +1,6 @@
 """One gateway: its connections, its health, and single attempts at it."""
 
+import contextlib
 import copy
 import itertools
 import math
@@ -17,7 +18,7 @@ from grpc_health.v1 import health_pb2, health_pb2_grpc
 from . import errors
 from ._anchors import Anchors
 from ._process import Process, this_process
-from ._readers import READERS, Forked
+from ._readers import READERS
 from ._shared import FOREVER, SharedCall, SharedStream
 from ._tls import GATEWAY_DNS_NAME, Roots, Tls, Trust
 from ._waiting import IMPORT_PROBING_PERIOD
@@ -303,8 +304,6 @@ class Gateway:
         if method == "Watch":
             stream = rpc(request, timeout=timeout, metadata=headers)
             return next(stream), stream
-        if _is_long_poll(method, request):
-            return self._poll(link, request, time.monotonic() + timeout)
         if method == "Import":
             call, done = rpc.future(request, timeout=timeout, metadata=headers), threading.Event()
             call.add_done_callback(lambda _: done.set())
@@ -315,30 +314,6 @@ class Gateway:
             finally:
                 call.cancel()
         return rpc.with_call(request, timeout=timeout, metadata=headers)
-
-    def _poll(
-        self, beside: Link, request: streams_pb2.ReadRequest, deadline: float
-    ) -> tuple[Any, Any]:
-        """A follower is nearly always in a call. That is read as a stream, which a fork can end."""
-        while True:
-            link = self._watch_link(beside)
-            rpc = link.channel.unary_stream(
-                "/gridlog.v1.Streams/Read",
-                type(request).SerializeToString,
-                RESPONSE_TYPES["Read"].FromString,
-            )
-            timeout = deadline - time.monotonic()
-            stream = rpc(request, timeout=timeout, metadata=self._cluster.headers())
-            try:
-                answer = READERS.read(stream, self, timeout)
-                READERS.read(stream, self, timeout)
-                return answer, stream
-            except Forked:
-                request = without_wait("Read", request)
-            except grpc.RpcError as error:
-                if "gridlog-error" not in dict(error.trailing_metadata() or ()):
-                    self.retire(link)
-                raise
 
     def _disbelieve_if_revoked(self, link: Link) -> None:
         if self.may_be_revoked(link):
@@ -357,12 +332,16 @@ class Gateway:
 
     def attempt(self, method: str, request, deadline: float):
         """One call, or a stream's first message. What it raises speaks for this attempt alone."""
+        with READERS.following() if method == "Read" else contextlib.nullcontext():
+            return self._attempt(method, request, deadline)
+
+    def _attempt(self, method: str, request: Any, deadline: float) -> Any:
         link = self.check(deadline)
         self._attempts.append(None)
         try:
-            # A call that is alone is quicker without the stream's threads.
-            goes_alone = method in ("Watch", "Import") or _is_long_poll(method, request)
-            if len(self._attempts) > 1 and not goes_alone:
+            # A call that is alone is quicker without the stream's threads, but a fork cannot end it.
+            may_share = len(self._attempts) > 1 or _is_long_poll(method, request)
+            if may_share and method not in ("Watch", "Import"):
                 stream, done = self.stream_on(link), threading.Lock()
                 shared = SharedCall(method, request.SerializeToString(), deadline, _release, done)
                 done.acquire()

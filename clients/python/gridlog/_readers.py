@@ -1,11 +1,15 @@
-"""The threads that wait in gRPC for a watch's or a follower's next response, and leave it for a fork."""
+"""The threads that wait in gRPC for a watch or for a stream's records, and leave it for a fork."""
 
+import contextlib
 import os
 import threading
 import time
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import grpc
+
+from ._shared import end_idle_streams
 
 if TYPE_CHECKING:
     from ._gateways import Gateway
@@ -20,7 +24,7 @@ class Forked(Exception):
 
 class Read(NamedTuple):
     gateway: "Gateway"
-    deadline: float
+    since: float
     thread: int
 
 
@@ -32,15 +36,29 @@ class Readers:
         self._changed = threading.Condition()
         self._reads: dict[Any, Read] = {}
         self._forks, self._has_timer = 0, False
+        # The threads that are asking for a stream's records.
+        self._followers: set[int] = set()
 
-    def read(self, stream: Any, gateway: "Gateway", timeout: float = LONGEST_SILENCE) -> Any:
+    @contextlib.contextmanager
+    def following(self) -> Iterator[None]:
+        """Surrounds one attempt to read records. A fork waits for it, and cuts a long poll short."""
+        try:
+            with self._changed:
+                self._changed.wait_for(lambda: not self._forks)
+                self._followers.add(threading.get_ident())
+            yield
+        finally:
+            with self._changed:
+                self._followers.discard(threading.get_ident())
+                if self._forks:
+                    self._changed.notify_all()
+
+    def read(self, stream: Any, gateway: "Gateway") -> Any:
         """The stream's next response, or None at its end."""
         try:
             with self._changed:
                 self._changed.wait_for(lambda: not self._forks)
-                self._reads[stream] = Read(
-                    gateway, time.monotonic() + timeout, threading.get_ident()
-                )
+                self._reads[stream] = Read(gateway, time.monotonic(), threading.get_ident())
                 if not self._has_timer:
                     name = "gridlog's watches"
                     threading.Thread(target=self._cancel_silent, name=name, daemon=True).start()
@@ -62,7 +80,7 @@ class Readers:
             with self._changed:
                 for stream, read in self._reads.items():
                     # Closing a gateway does not reach a stream on a channel that has been replaced.
-                    if time.monotonic() > read.deadline or read.gateway.is_closed:
+                    if time.monotonic() - read.since > LONGEST_SILENCE or read.gateway.is_closed:
                         stream.cancel()
                 if not self._reads:
                     self._has_timer = False
@@ -76,8 +94,10 @@ class Readers:
                 stream.cancel()
             # A signal's handler may fork on a thread that is reading.
             me = threading.get_ident()
-            while any(read.thread != me for read in self._reads.values()):
+            while self._followers - {me} or any(it.thread != me for it in self._reads.values()):
+                end_idle_streams()
                 self._changed.wait(LONGEST_SILENCE / 50)
+        end_idle_streams()
 
     def go_on(self) -> None:
         with self._changed:

@@ -3,7 +3,6 @@
 import atexit
 import itertools
 import math
-import os
 import threading
 import time
 import weakref
@@ -189,13 +188,9 @@ _STREAMS: weakref.WeakSet[SharedStream] = weakref.WeakSet()
 
 
 @atexit.register
-def _end_idle_streams() -> None:
+def end_idle_streams() -> None:
     """A program that only follows streams can then fork or exit with no thread inside gRPC."""
     for stream in _STREAMS.copy():
         if stream._process == this_process() and stream.end_if_idle(but_for="Read"):
             for thread in stream._threads:
                 thread.join()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_end_idle_streams)
