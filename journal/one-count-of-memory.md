@@ -37,3 +37,4 @@ The part `Reclaiming` is new because a state machine cannot free its own partiti
 
 `random-mix-passes-the-memory-bound` runs a seeded mix for files and for streams. `full-shard-fails-its-upgrade` upgrades a shard that 0.2.0 has filled.
 In one run each at a limit of 1,200 MiB, whose bound is 1,714, the peak was 1,457 MiB for files and 1,217 for streams, and the quiet tenant was never refused.
+In one run for files at 3,000 MiB, the peak was 3,449 MiB against a bound of 4,285, and none of the quiet tenant's 5,020 writes was refused.

@@ -4,4 +4,7 @@
 
 **How it showed.** The fault case of this name peaked at 430 MiB against a bound of 428, with `--seed 347826559`.
 
-**Open.** The cause is not traced. The case keeps its limit, and its variant for streams must still pass.
+**Likely cause.** With that seed on four cores, the highest peak was 390 MiB, during a load that had [several copies of the session table](sessions-overrun-a-restart.md).
+Since that was fixed the seed has peaked at 359 MiB, and four others at 364 to 374.
+
+**Open.** The peak of 430 was never seen again, so it is not known to be gone. The case keeps its limit, and its variant for streams must still pass.

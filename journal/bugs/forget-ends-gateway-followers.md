@@ -1,0 +1,9 @@
+# forget-ends-gateway-followers
+
+**Found by** an independent test of the fix of [forget-ends-waiting-followers](forget-ends-waiting-followers.md).
+
+**How it showed.** Of 100 Python followers that waited for their streams, one `stream forget` ended 4 to 6.
+
+**Cause.** A gateway makes a new follower for each read, which knew nothing of deletes. So a `forget` between the last poll of one read and the first of the next looked like a loss.
+
+**Open.** The fault case of this name shows it.
