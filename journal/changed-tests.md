@@ -63,4 +63,21 @@ Two more reviews read those after `8d517226`, without running them. The second r
 | `dispute-blocks-a-salvage`, and the searched lease in `calls.json` | The first gives `--replicas`, as the manual demands. The second allows more renewals, and now checks releases | Kept |
 | Five cases that became `busy` | The same limits, on cores of their own | Kept |
 
-`undecided-change-has-old-addresses` now gives `--force`, since the guard rightly refuses a move that puts both proxies on one host. The move and the verdict are the same. No review has read that change.
+`undecided-change-has-old-addresses` now gives `--force`, since the guard rightly refuses a move that puts both proxies on one host. The move and the verdict are the same. The next review found it as strict.
+
+## Changes after `b804159c`
+
+A review read them, without running them.
+
+| Test | What it found | What we did |
+| --- | --- | --- |
+| `refused-deletes-stall-a-lane`, and the simulator's seed for a queue without a collector | Direct tests had replaced them, and covered only the diagnosed causes | Both are back, and must pass |
+| The test of a transaction that fits no vote | Nothing tested that refusal any more | It is back, in format 4 |
+| `dead-shard-fails-a-whole-batch` | It had been given its own cores, after failing 7 runs of 20 with four at once on two busy cores | It shares them again. We did not trace those failures, in which its calls have 3 s |
+| `kv-command-leaves-its-session` | Rightly [changed](bugs/kv-command-leaves-its-session.md), but it would miss an unused session from every command | It also demands fewer than 50 at first |
+| The runner's limit on missed faults | Eight in place of three, so a regression that shows only as a miss has more chances to pass | Kept. A verdict still gets one attempt. `returned-acceptor-is-unseated` had missed three times in a row on a busy machine |
+| Three tests that moved to `lapsing_source.rs` | Their source retains nothing, so the sweep of power cuts skips the default path | **To do** |
+| The planted bug `divergence-is-not-logged` | It also stops the logging of starts, so another test can catch it | **To do** |
+| The judge of histories | A record without a format may follow the rules of format 4 | **To do:** assert that a new cluster records format 5 |
+
+No review has read what we did about these.

@@ -90,3 +90,10 @@ fn a_seed_with_a_tree_replays_exactly() {
         assert_eq!(simulate_tree(seed, false), elsewhere.join().unwrap());
     }
 }
+
+#[test]
+fn every_queue_of_dead_files_is_known_to_its_home() {
+    if let Err(violation) = simulate_tree(91_300_618, false) {
+        panic!("{violation}");
+    }
+}

@@ -23,6 +23,8 @@ def scenario():
         cluster.run("settings", "set", "session-ttl", "24h")
         for number in range(50):
             cluster.run(*(["stream", "retain", "a", "--max-bytes"] if CONTROL else ["kv", "put", "a"]), number)
+        if (left := open_sessions()) >= 50:
+            return True, f"{left} sessions were open at first"
         within(60, lambda: open_sessions() == 0)
         left = open_sessions()
     return left > 0, f"{left} sessions are open"

@@ -196,6 +196,23 @@ fn a_watcher_sees_only_its_own_steps() {
 }
 
 #[test]
+fn in_format_4_a_transaction_whose_records_fit_no_vote_is_refused_at_once() {
+    let mut service = spread(&[]);
+    service.log.is_checked = false;
+    service.at.format = gridlog_machine::LogFormat::V4;
+    let paths = Vec::from_iter((0..2 * MAX_TXN_STEPS).map(|number| format!("/v/{number}")));
+    let fields = Fields { data: Some(&[0; MAX_DATA_BYTES]), ..Fields::default() };
+    let kind = Kind::Directory;
+    paths.iter().for_each(|path| _ = service.run(Op::Make { path, kind, fields }).unwrap());
+    let txn = Txn::from_iter(paths.chunks(2).map(|pair| exchange(&pair[0], &pair[1])));
+    let command = codec::encode(&txn.op());
+    assert!(Namespace::extra_footprint(&command) >= 128 << 10);
+    let undecided = service.begin(&[A, B], txn.op());
+    assert_eq!(service.finish(undecided), redirect(Redirect::TooLarge));
+    assert!(matches!(service.send_to(A, txn.op()), Reply::Ok(Answer::Txn(Ok(_)))));
+}
+
+#[test]
 fn the_largest_directories_can_be_exchanged_in_every_step_and_keep_their_details() {
     for (other, is_split) in [("b", false), ("z", false), ("b", true), ("z", true)] {
         let mut service = spread(&[]);
