@@ -7,3 +7,5 @@
 **Cause.** A gateway makes a new follower for each read, which knew nothing of deletes. So a `forget` between the last poll of one read and the first of the next looked like a loss.
 
 **Open.** The fault case of this name shows it.
+
+**A fix that is not merged.** The gateway remembered each absent stream for four seconds, and the case then passed 20 runs of 20. But nothing counted or limited that table, which any caller could grow with new names.
