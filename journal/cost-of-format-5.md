@@ -38,3 +38,19 @@ The host was noisy during the second run with the fixes.
 | | CPU for each operation, µs | 64.6, 67.1, 65.3 | 67.9, 57.6, 67.4 |
 
 **2.4 million a second held in two runs of three for 0.2.0, and in none with these fixes.** We have not traced that to a fix.
+
+## With the fixes up to `2f60ad9d`
+
+The method is the same. At 500 requests a second, each write is nearly alone. No run had a refusal or a wrong answer.
+
+| Load | Figure | 0.2.0 | With the fixes |
+| --- | --- | --- | --- |
+| The mix at 500 a second | Write p50, ms | 1.93, 1.65, 1.78 | 2.19, 2.13, 1.71 |
+| The mix at 1.0 million | Write p50, ms | 5.12, 5.15, 5.07 | 5.51, 5.40, 5.38 |
+| The mix at 2.4 million | Write p50, ms | 10.69, 8.42, 7.94 | 12.36, 8.99, 8.94 |
+| | Write p99, ms | 21.3 (does not hold), 14.9, 16.2 | 30.9, 27.5 (neither holds), 18.6 |
+| | CPU for each operation, µs | 9.15, 9.15, 9.20 | 9.40, 9.20, 9.30 |
+| 2,300 frontends at 300,000, through six sidecars with TLS | Write p50, ms | 6.78, 6.47, 6.31 | 7.10, 6.85, 6.78 |
+| | CPU for each operation, µs | 67.7, 66.8, 66.9 | 68.1, 68.2, 68.1 |
+
+2.4 million is at the edge for both, and the fixes still hold it less often.

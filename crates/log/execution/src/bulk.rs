@@ -8,7 +8,8 @@
 //! The [accounts](gridlog_machine::parts::Costs::account_of) that ask share the budget equally. What one is admitted
 //! becomes its debt, each interval repays one share, and one that owes a share must wait. That takes
 //! an interval to settle, so a small reserve lets light users past a burst that has just begun.
-//! From format 5 on, the part of a share that an account does not owe repays the others.
+//! From format 5 on, while budget is left over, the part of a share that an account does not owe
+//! repays the others.
 //!
 //! A transaction adds what its votes [bring](gridlog_machine::Payload), which its command does not
 //! show. [One more limiter](crate::transaction::growth) counts that.
@@ -164,10 +165,11 @@ impl BulkLimiter {
         if passed == 0 {
             return;
         }
-        let repaid = budget.saturating_mul(passed);
+        // If the budget was spent, an account may owe little only because it was refused.
+        let (repaid, was_spent) = (budget.saturating_mul(passed), *self.debt_bytes >= budget);
         self.debt_bytes.set(self.debt_bytes.saturating_sub(repaid));
         self.reserve_used_bytes.set(0);
-        let share = match format >= LogFormat::V5 {
+        let share = match format >= LogFormat::V5 && !was_spent {
             true => max_min_share(repaid, self.accounts.values().map(|it| it.debt_bytes).collect()),
             false => repaid / self.accounts.len().max(1) as u64,
         };
