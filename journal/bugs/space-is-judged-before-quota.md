@@ -12,3 +12,5 @@ A write that cannot be planned without a further vote, as when it moves a split 
 **Test.** The fault case of this name, and `from_format_5_a_compound_write_that_lacks_both_gives_the_quotas_error`.
 
 **Cost.** Such a refusal can take one more round of votes.
+
+**Not examined.** After the fix, an independent recorder still counted 30 answers of `no_space` where it expected a quota's refusal, in one run on a full shard: 19 exchanges, 9 transactions and 2 renames.
