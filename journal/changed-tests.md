@@ -80,4 +80,7 @@ A review read them, without running them.
 | The planted bug `divergence-is-not-logged` | It also stops the logging of starts, so another test can catch it | **To do** |
 | The judge of histories | A record without a format may follow the rules of format 4 | **To do:** assert that a new cluster records format 5 |
 
-No review has read what we did about these.
+No review has read what we did about these, or the next change.
+
+`replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs` failed once: its salvage was refused, since one shard had a write after the other's last slot. We take it that a write of the planner's,
+or a resent one, came between the set-up's wait and its kill. The logs were not kept. The set-up now stops the batchers before it waits, and the test demands what it did.

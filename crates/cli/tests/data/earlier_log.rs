@@ -33,6 +33,8 @@ async fn stopped_with_data() -> Site {
     for volume in VOLUMES {
         site.files.mkdir(volume).await.unwrap();
     }
+    // A late write that only one shard had saved would rightly stop a salvage.
+    site.nodes.names_with(Role::Batcher).iter().for_each(|name| site.nodes.kill(name));
     wait_until_saved(&site).await;
     site.nodes.kill_all();
     site
