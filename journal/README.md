@@ -5,7 +5,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 **Bugs**
 
-- [`bugs/`](bugs) has a page for each bug since `6d81b22`, under the bug's name: how it showed, its cause, its fix, its test and its cost.
+- [`bugs/`](bugs) has a page for each bug since `6d81b22`, under the bug's name: how it showed, its cause, its fix, its test and its cost. A fault case with another name has a short page that points to its explanation.
   Those that are still open are among the [known issues](../README.md#known-issues). Older entries below may describe a limit that one of these fixes has removed
 - [What the fixes cost](cost-of-the-fixes.md) in speed and availability, and every change of format or protocol
 
