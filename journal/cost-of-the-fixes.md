@@ -75,7 +75,7 @@ These are the cases in which the cluster now waits, refuses or needs an operator
 | The write quorum cannot be raised while a replica that it needs is down or behind | A shard with fewer copies than it is said to have | [raised-quorum-ignores-replicas](bugs/raised-quorum-ignores-replicas.md) |
 | While trimming is stopped, writes stop once the log has a third of the free disk, where it could have nearly all | Full disks that never recover | [shared-disk-deadlock](bugs/shared-disk-deadlock.md), [log-takes-a-large-snapshots-room](bugs/log-takes-a-large-snapshots-room.md) |
 | They also stop at 300,000 untrimmed slots, however large the disks are. That is a minute at 5,000 slots a second | An acceptor that outgrows its memory | [untrimmed-log-fills-memory](bugs/untrimmed-log-fills-memory.md) |
-| On a tight disk a replica's journal gets half of the room, and beyond that the replica saves by checkpoints alone | A checkpoint that can never fit | [log-takes-a-large-snapshots-room](bugs/log-takes-a-large-snapshots-room.md) |
+| On a tight disk a replica's journal gets a third of the room, and beyond that the replica saves by checkpoints alone | A checkpoint that can never fit | [log-takes-a-large-snapshots-room](bugs/log-takes-a-large-snapshots-room.md) |
 | Each sync of the vote log takes at least 4 KiB, so an idle log that is not trimmed grows by 80 KB a second, where it grew by 1.4 | A power cut that ruins acknowledged votes | [damaged-last-sector-passes-for-torn](bugs/damaged-last-sector-passes-for-torn.md) |
 | An acceptor whose newest segment has a damaged head, on a disk with no room and no spare segment, may have to wait for space before it can catch up | The loss of votes that it could still read | [full-log-recycles-its-last-head](bugs/full-log-recycles-its-last-head.md) |
 | While the log is full, log time stands still, so no lease or session ends | Ticks that use up the last room | [full-acceptors-never-recover](bugs/full-acceptors-never-recover.md) |

@@ -33,3 +33,23 @@ every two seconds, which left the room that a checkpoint had just freed unguarde
 
 **Cost.** The journal gets half of a tight disk's room, where it had all, even if its commands add nothing to the state. Beyond that a replica saves by checkpoints alone.
 A disk must still hold the state and a second copy of its largest file.
+
+## A snapshot grew, and the journal stayed
+
+**How it showed.** The case failed in CI during its imports, with every node up, and passed on a quiet machine. We paused the replicas' checkpointer threads at random,
+and writes stopped for good in 1 of 16 runs. Two disks of 710 MiB each held a snapshot of 197 or 198 MiB and a journal of 214 or 222 MiB. The state needed a file of 299 MiB, and at most 258 MiB were free.
+
+**Cause.** The last fix counted the growth once, on the assumption that the journal is freed as soon as the snapshots have grown. But only a manifest frees it, and the save of a busy partition
+writes none. Such a save took the snapshot from 75 to 198 MiB, while the import filled the journal to its limit. The next checkpoint needed room for those 123 MiB a second time.
+A crash between a snapshot and its manifest did the same. Our first guess, the vote log's spare segments, was wrong: the votes took about 40 MiB.
+
+**Fix.** The journal and the vote log count the growth twice, by one function (`room_to_grow` in `storage/src/checkpoint/room.rs`). However often a snapshot is replaced, two copies of it then fit
+beside the journal. Checkpoints become due earlier in proportion. Forbidding the save on a tight disk would have left the crash, and the disk need not be tight when the save begins.
+
+**Test.** Replica `a_checkpoint_fits_after_a_busy_partition_has_grown_and_freed_no_journal` and `a_checkpoint_fits_after_a_crash_between_a_grown_snapshot_and_its_manifest`.
+Neither depends on the clock, and both fail with the planted bug `growth-counts-once`. The fault case is unchanged.
+
+**Cost.** The journal gets a third of a tight disk's room, where it had half.
+
+**What the rule still assumes.** A command adds no more to a snapshot than its own size. And growth from slots that are only in the vote log counts once, so after a crash between a snapshot and its
+manifest it must fit in the 64 MiB of slack. We saw neither fail. A replica that is stuck in either way loses nothing, and goes on once its disk has more room.

@@ -96,6 +96,6 @@ mod tests {
         put("other", "draft", 100);
         assert_eq!(most_needed(&acceptor), 600);
         put("one", "journal-00000000000000000001-000000", 400);
-        assert_eq!(most_needed(&acceptor), 900);
+        assert_eq!(most_needed(&acceptor), 1300);
     }
 }

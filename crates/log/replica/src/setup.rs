@@ -41,7 +41,7 @@ pub struct Tuning {
     /// journal.
     pub backlog_bytes: usize,
     /// The journal leaves this much of the disk free, plus room to rewrite the largest file and for
-    /// the snapshots to grow by what the journal holds.
+    /// the snapshots [to grow](gridlog_storage::checkpoint::room_to_grow).
     pub reserve_bytes: u64,
     /// A partition that takes this much memory gets a file of its own.
     pub large_partition_bytes: u64,

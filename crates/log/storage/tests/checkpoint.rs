@@ -329,10 +329,10 @@ fn the_room_for_a_checkpoint_counts_the_journal_that_the_manifest_does_not_cover
     let largest = room_to_checkpoint(&fs).unwrap();
     let (mut journal, _) = open(&fs, 0);
     journal.append(None, &slots(1..=200)).unwrap();
-    assert!(room_to_checkpoint(&fs).unwrap() >= largest + journal.bytes());
+    assert!(room_to_checkpoint(&fs).unwrap() >= largest + 2 * journal.bytes());
 
     let manifest = Manifest { slot: Slot(150), log: None, floors: Floors::new(), global: () };
     files.write_manifest(manifest, &mut |_| Ok(())).unwrap();
-    let live = largest + journal.bytes_after(Slot(150));
+    let live = largest + 2 * journal.bytes_after(Slot(150));
     assert!((live..live + 2 * SEGMENT_BYTES).contains(&room_to_checkpoint(&fs).unwrap()));
 }

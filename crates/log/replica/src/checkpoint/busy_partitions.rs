@@ -63,7 +63,7 @@ impl BusyPartitions {
 mod tests {
     use std::sync::Arc;
 
-    use gridlog_kv::{Op, Store};
+    use gridlog_kv::{Op, Store, partition_of};
     use gridlog_protocol::{NodeId, Slot};
     use gridlog_storage::MemFs;
 
@@ -96,6 +96,50 @@ mod tests {
     fn a_busy_partition_is_not_saved_to_a_disk_that_has_been_wiped() {
         shuttle::check_random(|| assert_eq!(files_after(Job::ReadVerdict), 1), 1);
         shuttle::check_random(|| assert_eq!(files_after(Job::Wipe), 0), 1);
+    }
+
+    /// An import begins `lead` slots before its partition is saved, and fills the journal during that save.
+    fn import_outruns_a_save(lead: usize) {
+        let first = Arc::new(membership(1));
+        let tuning = Tuning {
+            journal_floor_bytes: 1 << 20,
+            busy_partition_bytes: 16 << 10,
+            ..Tuning::tiny()
+        };
+        let (fs, setup) = (MemFs::new(), setup(NodeId(0), &first, tuning));
+        fs.set_capacity(Some(1 << 20));
+        let mut checkpointer = Checkpointer::<Store, _>::new(fs, &setup, false);
+        checkpointer.run(Job::Load).unwrap();
+        let (lanes, disk) = (checkpointer.lanes.clone(), checkpointer.journal_writer.clone());
+        let mut log = Log::new(&first);
+        let keys = (0..).map(u64::to_le_bytes).filter(|it| partition_of(it) == PartitionId(0));
+        keys.take(64).for_each(|key| log.write(Op::Put { key: &key, value: &[1; 10_000] }));
+        let mut slots = (1..).map(Slot).zip(log.values);
+        let mut import_one = || {
+            let round = Round { slots: vec![slots.next().unwrap()], ..Round::default() };
+            disk.offer(&round.slots, &lanes.run_all(&round).state_hashes);
+            disk.save().unwrap();
+        };
+        (0..lead).for_each(|_| import_one());
+        for _ in 0..20 {
+            let is_first_file = disk.files.list().is_empty();
+            let pace = &mut |_, _| {
+                while is_first_file && !disk.has_lapsed() {
+                    import_one();
+                }
+                Ok(())
+            };
+            checkpointer.checkpoint(pace).unwrap();
+        }
+        assert!(disk.has_lapsed(), "the import must fill the journal");
+        assert!(!disk.save().unwrap().unwrap().lapsed, "no checkpoint fits, with a lead of {lead}");
+    }
+
+    #[test]
+    fn a_checkpoint_fits_after_a_busy_partition_has_grown_and_freed_no_journal() {
+        for lead in [5, 10, 15, 20, 25, 30] {
+            shuttle::check_random(move || import_outruns_a_save(lead), 1);
+        }
     }
 
     fn due_among(run_bytes: &[u64], snapshot_bytes: u64) -> Option<PartitionId> {

@@ -10,8 +10,8 @@ use gridlog_protocol::wire::catch_up::{FileId, FileInfo};
 use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine, Ticket, codec};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{
-    Files, Floors, Incoming, Manifest, Pace, Stride, Verdict, is_damage, may_pass, spool,
-    state_hash,
+    Files, Floors, Incoming, Manifest, Pace, Stride, Verdict, is_damage, may_pass, room_to_grow,
+    spool, state_hash,
 };
 use gridlog_storage::fs::is_out_of_space;
 
@@ -362,7 +362,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let is_pressed = writer.has_lapsed()
             || writer.is_overdue(self.earlier_replay_bytes + self.replay_bytes)
                 && self.checkpoint.is_some()
-            || writer.room_bytes()? < 2 * writer.journal_bytes();
+            || writer.room_bytes()? < 2 * room_to_grow(writer.journal_bytes());
         let plan = (!is_pressed).then(|| Checkpoint::of_partition(lanes, writer, partition));
         let Some(mut plan) = plan.flatten() else { return Ok(false) };
         writer.files.set_stride(Stride::SHORT);

@@ -14,7 +14,7 @@ use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogId, Slot};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{
-    Files, Journal, Origin, Owner, Pace, Page, high_water, is_damage, state_hash,
+    Files, Journal, Origin, Owner, Pace, Page, high_water, is_damage, room_to_grow, state_hash,
 };
 
 use super::copy_guard::CopyGuard;
@@ -166,10 +166,9 @@ impl<F: Fs> JournalWriter<F> {
             open.journal.remove_set_aside()?;
         }
         self.keep_for_peers(open)?;
-        self.make_room(&mut open.journal, backlog.bytes as u64)?;
-        // A checkpoint may add all that the journal holds to the snapshots, and frees the journal
-        // only afterwards. So a slot takes room twice.
-        let wanted_bytes = open.journal.slot_bytes() + 2 * backlog.bytes as u64;
+        let coming_bytes = backlog.bytes as u64;
+        self.make_room(&mut open.journal, coming_bytes)?;
+        let wanted_bytes = coming_bytes + room_to_grow(open.journal.slot_bytes() + coming_bytes);
         if !backlog.slots.is_empty() && self.room_bytes()? >= wanted_bytes {
             open.journal.append(open.log, &backlog.slots)?;
         }
@@ -283,9 +282,10 @@ impl<F: Fs> JournalWriter<F> {
         };
         let snapshots = self.snapshot_bytes();
         let (room, held) = (self.room_bytes()?, self.are_snapshots_held());
-        // Before a checkpoint ends, the snapshots may grow by as much as the journal holds, and the
-        // journal keeps growing too.
-        let filling = |margin: u64| journal > self.tuning.segment_bytes && journal * margin > room;
+        // The journal lapses at a margin of 1, and keeps growing while a checkpoint is written.
+        let filling = |margin: u64| {
+            journal > self.tuning.segment_bytes && room_to_grow(journal) * margin > room
+        };
         let slow_bytes = snapshots / SNAPSHOT_BYTES_PER_REPLAY_BYTE;
         let Tuning { journal_floor_bytes: floor, quick_replay_bytes: quick, .. } = self.tuning;
         // A load's threads share a journal that is spread over many partitions, so it may be longer.

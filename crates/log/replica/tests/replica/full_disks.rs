@@ -211,3 +211,25 @@ fn the_journal_leaves_room_for_the_snapshots_to_grow_by_what_it_holds() {
     shard.run_until(|shard| shard.count(0, Note::Checkpoints) > before);
     shard.run_until(|shard| shard.nodes[0].reported == shard.log.end());
 }
+
+#[test]
+fn a_checkpoint_fits_after_a_crash_between_a_grown_snapshot_and_its_manifest() {
+    let mut shard = Shard::new(1);
+    put_and_checkpoint(&mut shard, b"resident", 8000);
+    leave_free(&mut shard, 300_000);
+    shard.nodes[0].checkpoints = false;
+    let partition = partition_of(b"resident");
+    let mut keys = (0..).map(u64::to_le_bytes).filter(|it| partition_of(it) == partition);
+    while shard.replica(0).durable == shard.log.end() {
+        shard.log.write(Op::Put { key: &keys.next().unwrap(), value: &[1; 8000] });
+        shard.run_for(Duration::from_secs(1));
+    }
+    // An acceptor leaves room for the slot that the journal did not take.
+    let fs = shard.nodes[0].fs.clone();
+    let before = fs.used_bytes();
+    fs.set_capacity(Some(before + fs.free_bytes().unwrap() + 16_000));
+    shard.nodes[0].checkpoints = true;
+    shard.run_until(|_| fs.used_bytes() > before + 50_000);
+    shard.restart(0);
+    shard.run_until(|shard| shard.nodes[0].reported == shard.log.end());
+}

@@ -54,7 +54,7 @@ pub use journal::{Journal, Page};
 pub use label::claim_for;
 pub use manifest::{Floors, Manifest};
 pub use origin::{Origin, Owner};
-pub use room::room_to_checkpoint;
+pub use room::{room_to_checkpoint, room_to_grow};
 pub use scrub::FileScrub;
 pub use stream::{FileReader, Pace, SNAPSHOT_FORMAT, SNAPSHOT_FORMAT_2, Stride};
 pub use verdict::Verdict;

@@ -8,9 +8,17 @@ use gridlog_protocol::{Slot, codec};
 use super::{FileReader, files, journal, retained};
 use crate::{File, Fs};
 
-/// The room to write the largest file in `folder` again, and for the snapshots to grow by all that
-/// the journal holds. The journal is freed only afterwards. The replica may be running meanwhile,
-/// or be down. Writes nothing.
+/// The room for the snapshots to grow by all that a journal of this size holds.
+///
+/// The growth counts twice. Only a manifest frees the journal, and a snapshot can be replaced without one:
+/// when a busy partition is saved, or a crash interrupts a checkpoint. The next checkpoint must then write
+/// the grown file again, beside itself and the whole journal.
+pub fn room_to_grow(journal_bytes: u64) -> u64 {
+    2 * journal_bytes
+}
+
+/// The room to write the largest file in `folder` again, and [for the snapshots to grow](room_to_grow).
+/// The replica may be running meanwhile, or be down. Writes nothing.
 pub fn room_to_checkpoint(folder: &impl Fs) -> io::Result<u64> {
     let (mut largest, mut taken, mut segments) = (0, 0, Vec::new());
     for name in folder.list()? {
@@ -27,7 +35,7 @@ pub fn room_to_checkpoint(folder: &impl Fs) -> io::Result<u64> {
     let covered = manifest_slot(folder).unwrap_or_default();
     let spent = segments.partition_point(|&(first, _)| first <= covered.next()).saturating_sub(1);
     let journal: u64 = segments[spent..].iter().map(|&(_, bytes)| bytes).sum();
-    Ok((largest + journal).saturating_sub(taken))
+    Ok((largest + room_to_grow(journal)).saturating_sub(taken))
 }
 
 /// The slot is the manifest's first field, so only one block is read.
