@@ -10,7 +10,7 @@
 little, the answer is the redirect `needs_lock_at` with the depth that will do. The depth travels in a limit that format 4 ignores, since that format refuses new fields.
 
 **What remains.** A client or gateway of 0.2.0 still locks the volume. So does an undelete of an entry that is not in the trash, for its second attempt.
-By reading, an undelete no longer excludes a delete of another file with the same ID, which only an uneven restore by 0.2.0 can leave. The first file could then be both restored and kept in the trash. That was not run.
+The narrower lock brought in [undelete-races-with-a-twin](undelete-races-with-a-twin.md), which is fixed.
 
 **Test.** The case of this name, `a_mkdir_with_parents_locks_only_what_it_makes` and `an_undelete_locks_only_its_target_and_its_entry_in_the_trash`.
 

@@ -6,7 +6,8 @@
 
 **Cause.** A trash files its entries by ID.
 
-**Fix.** A restore [no longer leaves two files with one ID](uneven-restore-shares-a-version.md). For clusters that 0.2 has restored, from format 5 on the earlier file stays in the trash under a free number, which `trash_list` shows.
+**Fix.** A restore [no longer leaves two files with one ID](uneven-restore-shares-a-version.md). For clusters that 0.2 has restored, from format 5 on the later file goes into the trash under a free number, which `trash_list` shows.
+At first the earlier file was moved to that number, which [raced with its undelete](undelete-races-with-a-twin.md).
 
 **Test.** `two_files_with_one_id_both_come_back_from_a_trash`.
 

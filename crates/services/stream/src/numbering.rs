@@ -24,10 +24,15 @@ struct Jump {
     position: u64,
 }
 
+/// The lowest position that a record can be given now. It is zero until a restore.
+pub fn first_of_generation(at: Moment) -> u64 {
+    Generation::of(at.position).first_position().0 - 1
+}
+
 impl Numbering {
     /// Numbers the record that is being appended with this index.
     pub fn on_append(&mut self, index: u64, at: Moment) {
-        let position = Generation::of(at.position).first_position().0 - 1;
+        let position = first_of_generation(at);
         if at.format >= LogFormat::V5 && self.position_of(index) < position {
             self.0.push(Jump { index, position });
         }

@@ -281,7 +281,7 @@ impl Store {
                 }
                 Ok(Answer::Deleted)
             }
-            Op::Forget => Ok(Answer::Count(self.forget(name))),
+            Op::Forget => Ok(Answer::Count(self.forget(name, at))),
             Op::Read { .. } | Op::Follow { .. } | Op::Info | Op::List { .. } | Op::CountDeleted => {
                 Err(Rejection::Invalid)
             }

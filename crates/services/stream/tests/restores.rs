@@ -124,3 +124,18 @@ fn the_gap_outlasts_a_delete_however_long_the_name_is() {
         assert_eq!(new.read(5), Err(Rejection::BeyondEnd { end: 3 }), "{name}");
     }
 }
+
+/// The old cluster made the second stream after its backup, and gave it as many records as the first.
+#[test]
+fn forgetting_another_stream_does_not_open_a_position_in_the_gap() {
+    let mut old = Cluster::with("jobs/first");
+    old.append(3, None).and(old.run(Op::Delete { if_end: None })).unwrap();
+    let is_here = |it: &String| PartitionId::of(it.as_bytes()) == PartitionId::of(b"jobs/first");
+    let second = (0..).map(|number| format!("jobs/{number}")).find(is_here).unwrap();
+    let mut new = Cluster { name: "jobs", ..old.restored_as(1) };
+    new.run(Op::Forget).unwrap();
+    new.name = second.leak();
+    assert_eq!(new.append(1, Some(3)), Err(Rejection::EndMismatch { end: SECOND }));
+    assert_eq!(new.append(1, None), Ok(SECOND));
+    assert_eq!(new.read(3), Err(Rejection::Trimmed { first: SECOND }));
+}

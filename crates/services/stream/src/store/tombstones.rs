@@ -9,11 +9,12 @@
 
 use std::ops::Bound::{Included, Unbounded};
 
+use gridlog_machine::Moment;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Store, Stream};
 use crate::api::volume_of;
-use crate::numbering::Numbering;
+use crate::numbering::{Numbering, first_of_generation};
 use crate::records::{Mark, Records};
 
 /// The names in one partition have similar unseeded hashes.
@@ -75,10 +76,12 @@ impl Store {
     }
 
     /// Replaces the volume's tombstones by its floor, and returns how many there were.
-    pub(super) fn forget(&mut self, volume: &str) -> u64 {
+    pub(super) fn forget(&mut self, volume: &str, at: Moment) -> u64 {
         let tombstones = self.tombstones_in(volume);
         tombstones.iter().for_each(|(key, _)| self.remove(key));
         if let Some(end) = tombstones.iter().map(|&(_, end)| end).max().filter(|&end| end > 0) {
+            // One name's end may be in the gap that a restore has left in another's positions.
+            let end = end.max(first_of_generation(at));
             self.put_tombstone(&floor_key(volume), end, Numbering::default());
         }
         tombstones.len() as u64

@@ -28,13 +28,17 @@ impl<'a> Command<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Error> {
         let (op, options) = decode_command(bytes).map_err(|_| Error::Invalid)?;
         Self::check_numbers(&op)?;
-        let path = match op {
+        Ok(Command { op, path: Self::path_of(&op)?, options })
+    }
+
+    #[inline(always)]
+    pub fn path_of(op: &Op<'a>) -> Result<Path<'a>, Error> {
+        match *op {
             Op::UpdateHeld { path, .. } | Op::LeaseHeld { path, .. } | Op::Routes { path, .. } => {
-                Path::parse_followed(path)?
+                Path::parse_followed(path)
             }
-            _ => Path::parse(op.path())?,
-        };
-        Ok(Command { op, path, options })
+            _ => Path::parse(op.path()),
+        }
     }
 
     #[inline(always)]

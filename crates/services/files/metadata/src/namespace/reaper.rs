@@ -250,7 +250,13 @@ impl Namespace {
 
     /// Returns the work that it took. It needs no lock: an undelete that is undecided will find at its
     /// commit point that the entry has expired.
-    fn expire(&mut self, at: Moment, trash: &str, id: u64, actions: &mut Actions) -> u64 {
+    pub(super) fn expire(
+        &mut self,
+        at: Moment,
+        trash: &str,
+        id: u64,
+        actions: &mut Actions,
+    ) -> u64 {
         self.remove_notes(trash, id);
         let path = &entry_path(trash, id);
         if let Some(split) = self.layout.find(Path::of_stored(path)) {

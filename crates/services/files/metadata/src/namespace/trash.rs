@@ -306,11 +306,8 @@ impl Namespace {
 
     /// Files the entry that has just arrived in the trash from `path`.
     pub(super) fn file_in_trash(&mut self, at: Moment, trash: &str, id: u64, path: Path<'_>) {
+        let id = if format_4::governs(at) { id } else { self.free_id_in_trash(at, trash, id) };
         let name = entry_path(trash, id);
-        // A restore of an uneven backup by release 0.2 could leave two files with one ID.
-        if !format_4::governs(at) {
-            self.refile_under_free_id(trash, id);
-        }
         self.discard(Path::of_stored(&name), &mut Actions::default());
         self.remove_notes(trash, id);
         let arrived = arrival_path(trash);
@@ -342,25 +339,22 @@ impl Namespace {
         }
     }
 
-    /// Makes way for another file with this ID. The one that is there keeps its record.
-    fn refile_under_free_id(&mut self, trash: &str, id: u64) {
-        let (path, note_path) = (entry_path(trash, id), |id| format!("{trash}/{}", note_name(id)));
-        let is_file = self.hidden_record(&path).is_some_and(|it| !it.is_directory());
-        let Some(note) = is_file.then(|| self.hidden_record(&note_path(id))).flatten() else {
-            return;
-        };
-        // A log does not reach the upper half of all numbers.
-        let mut ids = (0..MAX_NUMBER - id / 2).rev();
-        let free = ids.find(|&it| self.hidden_record(&entry_path(trash, it)).is_none());
-        let note = Record { id: free.expect("the numbers do not run out"), ..note };
-        self.remove_notes(trash, id);
-        self.rename_in_place(
-            Path::of_stored(&path),
-            Path::of_stored(&entry_path(trash, note.id)).name(),
-        );
-        self.set_entry(Path::of_stored(&note_path(note.id)), Some(&note));
-        let queued = Record { details: Default::default(), ..note };
-        self.set_entry(Path::of_stored(&queue_path(trash, &queued)), Some(&queued));
+    /// The number under which an entry with this ID can be filed. A restore of an uneven backup by release 0.2
+    /// could leave two files with one ID. The first keeps its place until it expires, since an undelete of it
+    /// may be undecided, and a delete does not wait for that.
+    fn free_id_in_trash(&mut self, at: Moment, trash: &str, id: u64) -> u64 {
+        let entry = |id| self.hidden_record(&entry_path(trash, id));
+        match entry(id).filter(|it| !it.is_directory()).and_then(|_| self.expiry_of(trash, id)) {
+            None => id,
+            Some(expiry_ms) if expiry_ms <= at.log_ms => {
+                self.expire(at, trash, id, &mut Actions::default());
+                id
+            }
+            // A log does not reach the upper half of all numbers.
+            Some(_) => (0..MAX_NUMBER - id / 2)
+                .rfind(|&it| entry(it).is_none())
+                .expect("the numbers do not run out"),
+        }
     }
 
     pub(super) fn remove_notes(&mut self, trash: &str, id: u64) {

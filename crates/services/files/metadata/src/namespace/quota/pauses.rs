@@ -105,29 +105,28 @@ impl Namespace {
         let steps = steps.take_while(|step| format_4::check_is_known(at.format, step).is_ok());
         steps.flat_map(|step| self.shrinking_paths(step)).flatten().find_map(
             |(path, unchanged_depth)| {
-                let above = self.layout.along(Path::parse(path).ok()?.parent());
+                let above = self.layout.along(path.parent());
                 above.skip(unchanged_depth).map(|split| split.row.id).find(is_paused)
             },
         )
     }
 
     /// The paths above which a step may free room, each with how many of its top directories keep their usage.
-    fn shrinking_paths<'a>(&self, step: Op<'a>) -> [Option<(&'a str, usize)>; 2] {
-        let common_depth = |from, to| match (Path::parse(from), Path::parse(to)) {
-            (Ok(from), Ok(to)) => from.parent().shared_depth(to.parent()),
-            _ => 0,
-        };
-        let path = step.path();
-        let size_here = || Some(self.locate(Path::parse(path).ok()?).ok()?.record()?.size);
+    fn shrinking_paths<'a>(&self, step: Op<'a>) -> [Option<(Path<'a>, usize)>; 2] {
+        let path = Command::path_of(&step).ok();
+        let to = step.destination().and_then(|to| Path::parse(to).ok());
+        let common_depth =
+            path.zip(to).map_or(0, |(from, to)| from.parent().shared_depth(to.parent()));
+        let size_here = || Some(self.locate(path?).ok()?.record()?.size);
         match step.general() {
-            Op::Remove { .. } | Op::RemoveAll { .. } => [Some((path, 0)), None],
+            Op::Remove { .. } | Op::RemoveAll { .. } => [path.zip(Some(0)), None],
             Op::Update { fields, .. } if fields.size.is_some() && fields.size < size_here() => {
-                [Some((path, 0)), None]
+                [path.zip(Some(0)), None]
             }
-            Op::Move { to, replace, .. } => {
-                [Some((path, common_depth(path, to))), replace.then_some((to, 0))]
+            Op::Move { replace, .. } => {
+                [path.zip(Some(common_depth)), to.zip(replace.then_some(0))]
             }
-            Op::Exchange { to, .. } => [path, to].map(|end| Some((end, common_depth(path, to)))),
+            Op::Exchange { .. } => [path, to].map(|end| end.zip(Some(common_depth))),
             _ => [None; 2],
         }
     }

@@ -7,8 +7,11 @@ use crate::log::Letter;
 
 /// Two creates have raced for the last room, and the loser's count has just paused the holders.
 fn paused() -> (Service, Position, Letter) {
-    let mut service = spread(&["/v/x", "/v/y", "/v/z"]);
-    service.limit("/v", Some(3), None);
+    pause(spread(&["/v/x", "/v/y", "/v/z"]), 3)
+}
+
+fn pause(mut service: Service, names: u64) -> (Service, Position, Letter) {
+    service.limit("/v", Some(names), None);
     service.run(delete("/v/x")).unwrap();
     let [_, loser] = ["/v/a", "/v/b"].map(|path| service.begin(&[home(), A], create(path, 0)));
     let mut count = None;
@@ -79,4 +82,19 @@ fn a_holder_whose_file_has_moved_is_not_refused_during_a_pause() {
     assert_eq!(service.send_to(B, rename), DONE);
     let reply = service.send_to(B, resize("/v/y", 0, token).following(None).unwrap());
     assert!(matches!(reply, Reply::Redirect(_)), "{reply:?}");
+}
+
+#[test]
+fn a_pause_delays_a_write_that_follows_a_lease_beyond_the_longest_path() {
+    let mut service = spread(&["/v/x", "/v/y", "/v/z/", "/v/z/a-leased-file"]);
+    let token = service.acquire("/v/z/a-leased-file", 60_000).ok();
+    let deep = format!("/v{}", format!("/{}", "n".repeat(254)).repeat(16));
+    service.run(Op::MakeAll { path: &deep, fields: Fields::default() }).unwrap();
+    service.run(rename("/v/z", &format!("{deep}/z"))).unwrap();
+    let ((mut service, ..), path) = (pause(service, 20), format!("{deep}/z/a-leased-file"));
+    assert!(path.len() > MAX_PATH_BYTES);
+    let truncate = resize(&path, 0, token).following(None).unwrap();
+    assert_eq!(service.send_to(B, truncate), redirect(Redirect::Paused));
+    service.at.format = gridlog_machine::LogFormat::V4;
+    assert_eq!(service.send_to(B, truncate), Reply::Err(Error::Invalid));
 }

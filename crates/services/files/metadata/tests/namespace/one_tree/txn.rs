@@ -21,7 +21,7 @@ fn locking_at(depth: u16, op: Op<'_>) -> Vec<u8> {
 }
 
 impl Service {
-    fn begin_locking_at(&mut self, depth: u16, op: Op<'_>) -> gridlog_machine::Position {
+    pub(super) fn begin_locking_at(&mut self, depth: u16, op: Op<'_>) -> gridlog_machine::Position {
         self.at.width = op.width();
         self.begin_bytes(&[home(), B], &locking_at(depth, op))
     }

@@ -416,15 +416,45 @@ fn of_a_file_in_two_places_only_the_newer_copy_keeps_its_id_its_version_and_its_
     }
 }
 
-/// Release 0.2 restored such files as they were.
-#[test]
-fn two_files_with_one_id_both_come_back_from_a_trash() {
+/// `/v/a` and `/v/z` have one ID, and 10 and 7 bytes. Release 0.2 restored such files as they were.
+fn with_twins() -> Service {
     let mut service = spread(&["/v/a"]);
     service.log.is_checked = false;
     service.keep(60);
     let old = service.partition(A).clone();
     service.run(rename("/v/a", "/v/z")).and(service.run(resize("/v/z", 7, None))).unwrap();
     service.partitions.insert(A, old);
+    service
+}
+
+#[test]
+fn a_file_that_is_deleted_during_the_undelete_of_its_twin_stays_in_the_trash() {
+    let mut service = with_twins();
+    let id = service.stat("/v/z").unwrap().id;
+    service.run(delete("/v/z")).unwrap();
+    let undecided = service.begin_locking_at(2, Op::Undelete { id, to: "/v/z" });
+    service.run(delete("/v/a")).unwrap();
+    assert!(service.is_undecided(undecided));
+    assert!(matches!(service.finish(undecided), Reply::Ok(_)));
+    assert_eq!(service.trash(), ["/v/a"]);
+    assert_eq!(service.stat("/v/z").unwrap().size, 7);
+    assert_pass_audits(&service);
+}
+
+#[test]
+fn a_file_is_filed_under_its_own_id_if_its_twin_has_expired() {
+    let mut service = with_twins();
+    let id = service.stat("/v/z").unwrap().id;
+    service.run(delete("/v/z")).unwrap();
+    service.at.log_ms += 60_000;
+    service.run(delete("/v/a")).and(service.run(Op::Undelete { id, to: "/v/a" })).unwrap();
+    assert_eq!(service.stat("/v/a").unwrap().size, 10);
+    check_invariants(service.partitions.values()).unwrap();
+}
+
+#[test]
+fn two_files_with_one_id_both_come_back_from_a_trash() {
+    let mut service = with_twins();
     service.run(delete("/v/z")).and(service.run(delete("/v/a"))).unwrap();
     let list = Op::TrashList { path: "/v", after: None, limit: None };
     let Ok(Answer::Trash(page)) = service.run(list) else { panic!() };
