@@ -6,4 +6,8 @@
 
 **Cause,** by reading. The healer removes the original once the spare has saved the shard, and knows nothing of twins.
 
-**Open.** The case of this name shows it. No fix has been tried.
+**Fix.** A drain removes a replica's dead twin in the change that gives the shard to a spare. If a spare has it already, the drain removes the twin before it waits. The healer removes no other kind of original, so the other twins still leave with theirs.
+
+**Test.** The case of this name. The spare can save the shard before the drain first asks, as in 1 of 12 runs before the fix. There is then nothing to interrupt, so the case starts afresh if that drain succeeded.
+
+**Limits.** If the healer has removed the original before any drain began, its twin takes `gridlog member remove`.

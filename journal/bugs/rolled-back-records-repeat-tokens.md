@@ -13,7 +13,16 @@ another cluster, or one below a noted one. A rehearsal notes nothing. A generati
 
 The first version wrote the note together with the records, and ignored every error. `restore-is-cut-short` showed that a restore then succeeded after a failed sync. The note now comes last, so a restore that fails earlier leaves none.
 
-**What remains.** A restore after a rollback, on machines that took part in no earlier restore. Nothing that it can read differs from a first restore, so the manual still asks for `--generation` there.
+**What remains, and why it cannot be fixed.** A restore after a rollback, on machines that took part in no earlier restore. Every byte that it can read is the same as at the first restore, so it must decide alike. These are the ways out:
+
+| Way | Why not |
+| --- | --- |
+| Refuse without `--generation` | It would have to refuse every first restore too. The records would then choose nothing, and every restore would rest on the operator's memory |
+| Ask the earlier restored cluster | It has a new ID and new addresses. Only the lost records and its own machines knew of it |
+| Ask the original cluster | A restore must work when that is gone |
+| Go by the clock, or by chance | Safety may not depend on a clock, and tokens must rise. There are only 32 generations |
+
+So the manual asks for `--generation` there. `a_generation_is_not_repeated_on_new_machines_after_its_records_were_rolled_back` is expected to fail.
 
 **Test.** `a_generation_is_not_repeated_after_every_record_of_it_was_rolled_back`. The other tests of generations run without a state folder, so that notes cannot hide a fault in the records.
 

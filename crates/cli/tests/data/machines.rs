@@ -272,7 +272,6 @@ async fn a_configuration_that_names_the_wrong_machine_reaches_no_node_and_opens_
 }
 
 #[test]
-#[should_panic(expected = "loaded-client-speaks-any-version")]
 fn a_client_that_names_no_machine_does_not_pass_for_one_of_the_files_version() {
     let (dir, machine) = (tempfile::tempdir().unwrap(), MachineId::of::<Counter<3>>());
     let (config, _ports) = LocalCluster::plan(&small(), None).unwrap();

@@ -42,7 +42,7 @@ use gridlog_protocol::{Generation, LogId, MachineMismatch, ShardId, Slot};
 
 pub use generations::{GenerationChoice, Grounds, Reservation, mark_as_original};
 pub use manifest::{Manifest, Uneven};
-pub use nodes::{check_made_for, check_vacant, is_unfinished, restore};
+pub use nodes::{Placeholder, check_made_for, check_vacant, is_unfinished, restore};
 pub use place::Place;
 pub use restore::{Disputed, Replay, Replayed, check, check_volumes, verify};
 pub use salvage::{Extent, Salvage, Salvaged, salvage};

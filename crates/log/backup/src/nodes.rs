@@ -1,6 +1,6 @@
 //! Makes the data folders of a new cluster's nodes from a backup.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io, thread};
 
 use gridlog_cluster::Config;
@@ -105,6 +105,32 @@ pub async fn restore<S: StateMachine>(
 /// Whether a [`restore`] into `dir` is running or was interrupted, so that some nodes may lack their data.
 pub fn is_unfinished(dir: &Path) -> bool {
     dir.join(WORK_FOLDER).join(UNFINISHED_FILE).exists()
+}
+
+/// Keeps a launcher from making an empty cluster in a folder, while a [`restore`] into it is being prepared.
+///
+/// Dropping it removes the folders that it made, if they are still empty.
+pub struct Placeholder {
+    made: Vec<PathBuf>,
+}
+
+impl Placeholder {
+    /// Fails unless `dir` is [vacant](check_vacant).
+    pub fn put_in(dir: &Path) -> Result<Placeholder, Error> {
+        check_vacant(dir)?;
+        let work = dir.join(WORK_FOLDER);
+        let absent = [work.clone(), dir.into()].into_iter().filter(|it| !it.exists());
+        let placeholder = Placeholder { made: absent.collect() };
+        RealFs::new(dir)?;
+        RealFs::new(&work)?;
+        Ok(placeholder)
+    }
+}
+
+impl Drop for Placeholder {
+    fn drop(&mut self) {
+        self.made.iter().for_each(|folder| _ = fs::remove_dir(folder));
+    }
 }
 
 /// Keeps other restores out of a folder, since each begins by deleting the work folder.

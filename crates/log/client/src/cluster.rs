@@ -88,10 +88,14 @@ impl<R: Routes> ClusterWith<R> {
         Self::new(&config)
     }
 
-    /// From a `cluster.toml`, whichever state machine it names. This suits a client that checks the
-    /// machine itself, as those of files and streams do. Any other should use [`load_of`](Self::load_of).
+    /// From a `cluster.toml` that names version 1 of any state machine. A caller that names no version
+    /// may have been built for the first, so a client of a later one must use [`load_of`](Self::load_of).
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
-        Self::new(&Config::load(path)?)
+        let config = Config::load(&path)?;
+        match config.machine {
+            machine if machine.version() == 1 => Self::new(&config),
+            machine => Err(ConfigError::UnnamedVersion { path: path.as_ref().into(), machine }),
+        }
     }
 
     /// From the `HOST:PORT` of a few of its nodes, of any role, and the state machine that it runs.

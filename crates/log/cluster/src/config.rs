@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use gridlog_protocol::membership::Unsound;
 use gridlog_protocol::readdressing::{Addresses, Readdressing};
 use gridlog_protocol::{
     ClusterId, ClusterSettings, Cost, Generation, GenesisHash, MachineId, Membership, Role,
@@ -118,6 +119,11 @@ pub enum ConfigError {
     Invalid { path: PathBuf, fault: String },
     #[error("the configuration at {path} {mismatch}; use a client that was built for that cluster")]
     OtherMachine { path: PathBuf, mismatch: gridlog_protocol::MachineMismatch },
+    #[error(
+        "the configuration at {path} is for {machine}, and this client does not say which version it \
+         speaks; build it for that version, with Cluster::load_of in place of Cluster::load"
+    )]
+    UnnamedVersion { path: PathBuf, machine: MachineId },
     #[error(transparent)]
     Tls(#[from] gridlog_transport::tls::TlsError),
 }
@@ -167,8 +173,18 @@ impl Config {
         File::of(self).to_string()
     }
 
+    /// The first membership, with `[addresses]` if those fit it. They may fit only a later one, in
+    /// which a first member has given up its address. Each node checks them against its own.
     pub fn membership(&self) -> Arc<Membership> {
-        self.readdressing(&self.first).apply(self.first.clone())
+        self.readdressed().unwrap_or_else(|_| self.first.clone())
+    }
+
+    fn readdressed(&self) -> Result<Arc<Membership>, Unsound> {
+        let corrected = self.readdressing(&self.first).apply(self.first.clone());
+        if !self.addresses.is_empty() {
+            corrected.check()?;
+        }
+        Ok(corrected)
     }
 
     /// The corrections for a node that last ran with `first` as the file's first membership.
@@ -218,7 +234,7 @@ impl Config {
         })
     }
 
-    /// What has been typed into the file and can have no effect. The file is still used, since it
+    /// What has been typed into the file and looks like a mistake. The file is still used, since it
     /// may be that of a running cluster or of a backup.
     pub fn slips(&self) -> Vec<String> {
         let seeds = self.extra_seeds.iter().map(|it| ("seeds", it));
@@ -230,6 +246,12 @@ impl Config {
         for name in self.addresses.keys().filter(|name| self.first.id_of(name).is_none()) {
             let meant = self.first.nodes.values().find(|it| zone_key(&it.name) == zone_key(name));
             slips.extend(meant.map(|it| format!("in [addresses], {name:?} is not {}", it.name)));
+        }
+        if let Err(Unsound::Duplicate(address)) = self.readdressed() {
+            slips.push(format!(
+                "in [addresses], {address} is also that of another [[node]], which is right only if \
+                 that node has been removed"
+            ));
         }
         slips
     }

@@ -237,7 +237,12 @@ impl File {
             tls: self.tls,
             restored: self.restored,
         };
-        config.membership().check().map_err(|unsound| format!("with [addresses], {unsound}"))?;
+        let mut taken = BTreeSet::new();
+        let of_first =
+            config.addresses.iter().filter(|(name, _)| config.first.id_of(name).is_some());
+        if let Some(address) = of_first.flat_map(|(_, both)| both).find(|&it| !taken.insert(it)) {
+            return Err(format!("[addresses] has {address} twice; give each member its own"));
+        }
         Ok(config)
     }
 }

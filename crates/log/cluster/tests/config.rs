@@ -406,3 +406,17 @@ fn a_backup_that_was_taken_during_healing_is_restored_with_the_whole_layout() {
     let restored = Layout::default().or_as_in(&healing);
     assert_eq!((restored.grid, restored.replicas), ("3x2".parse().ok(), Some(3)));
 }
+
+#[test]
+fn a_listed_address_may_be_that_of_a_first_member_but_not_of_another_listed_one() {
+    let mut config = gridlog_cluster::LocalCluster::plan(&Layout::default(), Some(2000)).unwrap().0;
+    let members = Vec::from_iter(config.first.nodes.values().cloned());
+    let vacated = [members[0].address.clone(), members[0].http.clone()];
+    config.addresses.insert(members[1].name.clone(), vacated.clone());
+    let read = Config::from_toml(&config.to_toml()).unwrap();
+    read.membership().check().unwrap();
+    assert!(read.slips().concat().contains("has been removed"));
+
+    config.addresses.insert(members[2].name.clone(), vacated);
+    assert!(Config::from_toml(&config.to_toml()).unwrap_err().contains("twice"));
+}

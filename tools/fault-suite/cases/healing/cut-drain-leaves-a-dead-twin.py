@@ -6,7 +6,7 @@ the shard, and is run again later. CONTROL=1 turns healing off.
 
 import subprocess
 
-from harness.case import CONTROL, main, need, within
+from harness.case import CONTROL, main, need, need_luck, within
 from harness.layouts import troubles, zoned
 from harness.machines import Machines
 from harness.programs import end
@@ -21,7 +21,9 @@ def scenario():
             cluster.run("healing", "off")
         cluster.attempt("member", "replace", "--host", OLD, "--with", BROKEN, "--timeout", 3)
         drain = cluster.spawn("member", "drain", "--host", OLD, stderr=subprocess.PIPE)
-        need(any(line.startswith("waiting for spare") for line in drain.stderr), "the drain did not wait")
+        has_waited = any(line.startswith("waiting for spare") for line in drain.stderr)
+        need(has_waited or drain.wait() == 0, "the drain failed")
+        need_luck(has_waited, "the spare had saved the shard before the drain first asked")
         end(drain)
         within(15, lambda: not cluster.nodes_on(OLD), pause=0.5)
         _, said = cluster.outcome("member", "drain", "--host", OLD, "--timeout", 20)

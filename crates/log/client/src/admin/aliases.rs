@@ -3,13 +3,16 @@
 //! The leader learns that only from a node that runs there, which is too late for the guard of a move.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 
 use futures_util::stream::{self, StreamExt};
 use gridlog_cluster::hosts::split_address;
 use gridlog_protocol::wire::frontend::{Admin, Request, Response};
-use gridlog_protocol::{LogFormat, NodeId, Tag};
+use gridlog_protocol::{LogFormat, Member, NodeId, Tag};
 use gridlog_transport::names::Names;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::{PATIENCE, SEEDS_AT_ONCE, Survey, ask, order};
 use crate::{ClusterWith, Routes};
@@ -19,17 +22,17 @@ use crate::{ClusterWith, Routes};
 pub struct Aliases<'a> {
     /// These are the same machine as the host in question.
     pub certain: Vec<&'a str>,
-    /// These may be: none of their nodes answers, or the host in question cannot be looked up.
+    /// These may be: none of their nodes answers, or no machine answers at the address in question.
     pub possible: Vec<&'a str>,
 }
 
-/// Leaves out the names that the membership already counts as one with `host`.
+/// Leaves out the names that the membership already counts as one with the host of `moved`.
 pub async fn aliases_of<'a>(
-    host: &str,
+    moved: &Member,
     cluster: &ClusterWith<impl Routes>,
     survey: &'a Survey,
 ) -> Aliases<'a> {
-    let membership = &*survey.membership;
+    let (membership, host) = (&*survey.membership, moved.host());
     // One server speaks for each machine, and it is one that is up if any is.
     let all = membership.nodes.iter().map(|(&id, member)| (id, member));
     let servers =
@@ -47,8 +50,22 @@ pub async fn aliases_of<'a>(
     // A cluster that is all on one machine is a rehearsal of one on the hosts that it names.
     match with(Some(true)) {
         certain if certain.len() > 1 && with(Some(false)).is_empty() => Aliases::default(),
-        certain => Aliases { certain, possible: with(None) },
+        certain if has_machine(&moved.address).await => Aliases { certain, possible: with(None) },
+        // Any machine may yet be given that address.
+        certain => Aliases { certain, possible: [with(None), with(Some(false))].concat() },
     }
+}
+
+/// Whether some machine accepts or refuses a call to `address`.
+async fn has_machine(address: &str) -> bool {
+    let found = Names::system().resolve(address).await.unwrap_or_default();
+    let calls = stream::iter(found).map(|it| timeout(PATIENCE * 5, TcpStream::connect(it)));
+    let answers = calls.buffer_unordered(SEEDS_AT_ONCE).map(|outcome| match outcome {
+        Ok(Ok(_)) => true,
+        Ok(Err(error)) => error.kind() == ErrorKind::ConnectionRefused,
+        Err(_) => false,
+    });
+    answers.any(std::future::ready).await
 }
 
 /// Whether `node` runs on `host`, which has these `addresses`, if that can be told.

@@ -3,7 +3,7 @@
 mod error;
 mod folder;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
@@ -22,7 +22,7 @@ use self::folder::Folder;
 use crate::hosts::split_address;
 use crate::ports::{loopback, probe};
 use crate::process::{POLL, Process, open_log, terminate};
-use crate::{Config, ConfigError, Layout, LayoutError, Ports, certificates, resume_records};
+use crate::{Config, ConfigError, Layout, LayoutError, Loss, Ports, certificates, resume_records};
 
 /// Dropping it kills its nodes, and removes their [`resume_records`] if it made the cluster.
 /// Methods that take a name panic on one that is not a member's.
@@ -111,7 +111,11 @@ impl LocalCluster {
         cluster.claim_ports();
         // A node that was added later gets its certificate when it starts, and may fail alone.
         let is_first = |name: &String| cluster.config.first.id_of(name).is_some();
-        cluster.certify(cluster.names().into_iter().filter(is_first).collect())?;
+        match cluster.certify(cluster.names().into_iter().filter(is_first).collect()) {
+            // So may any node of a cluster that resumes. The launcher still needs its own certificate.
+            Err(_) if resumed => cluster.certify(Vec::new())?,
+            certified => certified?,
+        }
         Ok(cluster)
     }
 
@@ -151,7 +155,26 @@ impl LocalCluster {
         if !(same_ports && layout.describes(&self.config)) {
             return Err(LocalError::OtherLayout(self.folder.path.clone()));
         }
-        self.local_members().try_for_each(check_ports_free)
+        let refusal = |name: String| Some((self.check_ports(&name).err()?, name));
+        let (errors, blocked): (Vec<_>, Vec<_>) =
+            self.names().into_iter().filter_map(refusal).unzip();
+        match errors.into_iter().next() {
+            Some(error) if !self.can_start_without(&blocked) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if some process listens at one of the node's addresses.
+    pub fn check_ports(&self, name: &str) -> Result<(), LocalError> {
+        check_ports_free(self.member(name))
+    }
+
+    /// Whether the other nodes can serve if these never start.
+    pub fn can_start_without(&self, names: &[String]) -> bool {
+        let down = BTreeSet::from_iter(names.iter().filter_map(|it| self.membership.id_of(it)));
+        // After a reboot of the machine, an election needs every acceptor.
+        !self.membership.grid.acceptors().any(|it| down.contains(&it))
+            && !matches!(Loss::of(&self.membership, &down), Loss::Service(_) | Loss::Data(_))
     }
 
     fn claim_ports(&mut self) {

@@ -163,7 +163,7 @@ async fn move_stray_twins(
 /// Hands the host's seats and replicas to spares, and removes all its nodes.
 ///
 /// An earlier attempt may have given a node a successor that does not run. That one is passed over, and
-/// is removed together with the node.
+/// is removed no later than the node.
 pub async fn drain(operator: &Operator, host: &str) -> anyhow::Result<()> {
     let before = operator.membership().await?;
     let successors = nodes_on(&before, host)?.into_iter().flat_map(|it| successors_of(&before, it));
@@ -191,6 +191,8 @@ async fn hand_over(
         let mut leaving = successors_of(present, node);
         leaving.retain(|&it| is_dead(it) && !nodes.contains(&it));
         remove(&leaving, &mut outcome)?;
+        // The healer may remove a replica that is being rebuilt, and then nothing leads to its dead twin.
+        let early = if present.nodes[&node].shard.is_some() { leaving.clone() } else { Vec::new() };
         let repairs = plan_handover(&outcome, node, is_usable)?;
         repairs.iter().for_each(|repair| repair.apply(&mut outcome));
         let mut successors = successors_of(&outcome, node).into_iter();
@@ -198,16 +200,23 @@ async fn hand_over(
         // A twin makes the healer's successor needless.
         leaving.extend(successors.filter(|it| !nodes.contains(it)).chain([node]));
         remove(&leaving, &mut outcome)?;
-        steps.push((leaving, repairs, successor));
+        steps.push((early, leaving, repairs, successor));
     }
     outcome.check()?;
     operator.check_redundancy(present, &outcome)?;
-    for (leaving, repairs, successor) in steps {
+    for (early, leaving, repairs, successor) in steps {
+        let begins_rebuild = repairs.iter().any(|it| matches!(it, Repair::Rebuild { .. }));
         for repair in repairs {
             eprintln!("{}", repair.describe(present));
-            operator.change(|next| apply(&repair, next)).await?;
+            let replaced = if matches!(repair, Repair::Rebuild { .. }) { &early[..] } else { &[] };
+            operator
+                .change(|next| remove(replaced, next).and_then(|()| apply(&repair, next)))
+                .await?;
         }
         if let Some(successor) = successor {
+            if !begins_rebuild && !early.is_empty() {
+                operator.change(|next| remove(&early, next)).await?;
+            }
             operator.wait_for_successor(successor).await?;
         }
         operator.change(|next| remove(&leaving, next)).await?;

@@ -310,7 +310,8 @@ async fn check_aliases(
     let others = Vec::from_iter(stores.filter(|&it| it != moved));
     let survey = operator.survey_awaiting(&others).await?;
     let (present, host) = (&*survey.membership, outcome.nodes[&moved].host());
-    let Aliases { certain, possible } = admin::aliases_of(host, &operator.cluster, &survey).await;
+    let Aliases { certain, possible } =
+        admin::aliases_of(&outcome.nodes[&moved], &operator.cluster, &survey).await;
     let mut outcome = outcome.clone();
     operator.check_redundancy(present, &outcome)?;
     for known in certain {
@@ -324,8 +325,8 @@ async fn check_aliases(
         outcome.join_hosts(known, host);
         if let Some(risk @ Weakening::Concentration(_)) = Weakening::between(present, &outcome) {
             bail!(
-                "{host} may be the same machine as {known}, since the first cannot be looked up or \
-                 the second does not answer. If it is, {risk}. If it is not, add --force"
+                "{host} may be the same machine as {known}, since one of them cannot be looked up or \
+                 does not answer. If it is, {risk}. If it is not, add --force"
             );
         }
     }

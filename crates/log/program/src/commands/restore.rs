@@ -3,8 +3,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use gridlog_backup::{
-    Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Reservation, check_made_for,
-    check_vacant, verify,
+    Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Placeholder, Reservation,
+    check_made_for, verify,
 };
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
@@ -125,6 +125,8 @@ pub struct Backup {
 }
 
 pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
+    // Even the manifest may be slow to come.
+    let _placeholder = args.dir.as_deref().map(Placeholder::put_in).transpose()?;
     block_on(async {
         let mut backup = Backup::open(&args.from, machines).await?;
         let manifest = &mut backup.manifest;
@@ -200,10 +202,11 @@ impl Backup {
     }
 
     async fn make_local(&self, dir: &Path, args: &Args) -> anyhow::Result<()> {
-        check_vacant(dir)?;
         let layout = self.layout(&args.layout, &args.overrides)?;
         let (mut config, _ports) = LocalCluster::plan(&layout, args.base_port)?;
         let reservation = loop {
+            // An attempt that has lost the race for its generation leaves the folder empty.
+            let _placeholder = Placeholder::put_in(dir)?;
             let reservation = self.inherit((&layout, &args.overrides), &mut config).await?;
             let members: Vec<_> = config.first.nodes.values().collect();
             match self.make_nodes(&config, &members, dir, Grounds::Reserved(&reservation)).await {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
-use gridlog_cluster::{Config, FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError, Loss};
+use gridlog_cluster::{Config, FIRST_EPHEMERAL_PORT, Layout, LocalCluster, LocalError};
 use gridlog_log_client::admin::health::Health;
 use gridlog_log_client::{Cluster, admin};
 use gridlog_protocol::Membership;
@@ -113,7 +113,9 @@ async fn start_nodes(
 ) -> Result<Vec<String>, LocalError> {
     let mut failed = Vec::new();
     for name in local.names() {
-        local.start(&name).or_else(|error| do_without(local, &mut failed, name, error))?;
+        // Another program on its port would pass for the node.
+        let started = local.check_ports(&name).and_then(|()| local.start(&name));
+        started.or_else(|error| do_without(local, &mut failed, name, error))?;
     }
     let deadline = Instant::now() + START_TIMEOUT;
     loop {
@@ -137,15 +139,11 @@ fn do_without(
     name: String,
     error: LocalError,
 ) -> Result<(), LocalError> {
-    let membership = local.membership();
-    let down = failed.iter().chain([&name]).filter_map(|it| membership.id_of(it)).collect();
-    // After a reboot of the machine, an election needs every acceptor.
-    let is_acceptor = membership.grid.acceptors().any(|it| membership.name_of(it) == name);
-    if is_acceptor || matches!(Loss::of(membership, &down), Loss::Service(_) | Loss::Data(_)) {
+    failed.push(name.clone());
+    if !local.can_start_without(failed) {
         return Err(error);
     }
     remark!("warning: going on without {name}: {error}");
-    failed.push(name);
     Ok(())
 }
 

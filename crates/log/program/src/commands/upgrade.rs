@@ -1,7 +1,7 @@
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use gridlog_log_client::admin::{NodeReport, Survey};
 use gridlog_protocol::{LogFormat, Membership};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::machines::Machines;
@@ -43,12 +43,21 @@ pub fn run(
         let raise = |next: &mut Membership| raise(next, LogFormat::LATEST, &survey);
         say!("the log is in format {}", operator.change(raise).await?.format)?;
         if let Some(step) = after_upgrade
-            && let Err(error) = step(operator.cluster.clone()).await
+            && let Err(error) = finish_by(operator.deadline(), step(operator.cluster.clone())).await
         {
             eprintln!("warning: {error:#}; give this command again");
         }
         Ok(())
     })
+}
+
+/// Bounds the state machine's own step, which may make any number of requests.
+async fn finish_by(
+    deadline: Instant,
+    step: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let outcome = timeout_at(deadline, step).await;
+    outcome.context("the state machine's last step of the upgrade did not end within --timeout")?
 }
 
 /// A node that goes back to the old release after the survey exits when it hears of the new format. To the
@@ -106,6 +115,12 @@ mod tests {
         raise(&mut next, LogFormat::LATEST, &survey)
             .map(|()| next.format)
             .map_err(|it| it.to_string())
+    }
+
+    #[tokio::test]
+    async fn a_last_step_that_never_ends_is_given_up() {
+        let error = finish_by(Instant::now(), std::future::pending()).await.unwrap_err();
+        assert!(error.to_string().contains("--timeout"), "{error}");
     }
 
     #[test]
