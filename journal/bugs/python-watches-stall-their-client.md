@@ -12,6 +12,8 @@ With only the first two, the slowest `stat` beside 3,000 watches took 0.5 to 0.9
 **Options.** `grpc.aio` would need no threads. But its poller never leaves gRPC, so [a fork](child-of-a-watcher-aborts.md) could not be made safe.
 
 **What remains.** A bare gRPC stream took 0.2 ms of CPU for each heartbeat on a busy machine, and a gateway sends one a second. So 3,000 watches take most of a core. Beside a compiler on the same three cores, 3 runs of 12 failed with that many, and one collapsed.
+Beside 24 busy loops on three cores, 1,500 watches failed too: one full garbage collection took 1.06 s. It visits 210,000 objects, and took 0.06 to 0.11 s without the loops, and 0.2 to 0.33 s beside nine.
+A slow disk failed the case through [another bug](opening-watches-hold-up-a-call.md).
 Rarer heartbeats would need a new header, and would leave an idle watch with an older position when its gateway fails. One stream for many watches would end it.
 
 **Test.** The case of this name, with the 1,500 watches that first showed it. Its variant with 3,000 stays an expected failure.

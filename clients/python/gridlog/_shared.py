@@ -173,7 +173,7 @@ class SharedStream:
                 late = [number for number, it in self._unanswered.items() if it.deadline <= now]
                 finished = [self._unanswered.pop(number) for number in late]
             _wake(finished)
-            if last_id != self._last_id:
+            if last_id != self._last_id or self._unanswered:
                 last_id, used_at = self._last_id, now
             elif now - used_at > IDLE_TIMEOUT:
                 self.end_if_idle()

@@ -100,6 +100,9 @@ class InLoop:
         self.loop = loop
         # For preparations alone. Large calls that wait for a dead shard may fill the loop's own pool.
         self._threads = ThreadPoolExecutor()
+        # Watches that are slow to open would fill the loop's pool too. A pool, unlike a thread for
+        # each, keeps them below a connection's limit on streams.
+        self.watch_openers = ThreadPoolExecutor()
         self._preparing: dict[Preparation, asyncio.Future[object]] = {}
         self._gathered: dict[Gateway, Gathered] = {}
         # The turns of the calls that count as in flight, and of those that wait.

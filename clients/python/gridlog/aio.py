@@ -86,7 +86,9 @@ class AsyncClient(Operations):
 
     async def watch(self, path: str, *, after: int | None = None) -> AsyncWatch:
         """Follows the changes at or below `path`, after a position or else from now."""
-        return AsyncWatch(await asyncio.to_thread(self.blocking.watch, path, after=after))
+        openers = self.blocking._waiting_in_loop().watch_openers
+        opening = openers.submit(self.blocking.watch, path, after=after)
+        return AsyncWatch(await asyncio.wrap_future(opening))
 
     def stream(self, name: str) -> AsyncStream:
         """Names a stream, in a cluster of the state machine `stream`. It need not exist yet."""

@@ -14,6 +14,7 @@ from test_sharing import async_client
 import gridlog
 from gridlog import errors
 from gridlog._gateways import Gateway
+from gridlog._shared import SharedStream
 
 TWO_SHARDS = ["--shards", "2", "--replicas", "1"]
 
@@ -114,4 +115,29 @@ def test_tasks_watch_and_lose_nothing_by_a_cancellation_or_a_gateway_kill(cluste
             cluster.gateways[0].kill()
             assert await next_paths(watches) == {"/acme/b"}
 
+    asyncio.run(main())
+
+
+def test_watches_that_are_slow_to_open_hold_up_no_call_that_has_missed_its_stream(
+    cluster, monkeypatch
+):
+    may_open, add = threading.Event(), SharedStream.add
+
+    def add_too_late(stream, calls):
+        stream.end_if_idle()
+        add(stream, calls)
+
+    async def main():
+        async with async_client(cluster, cluster.addresses) as files:
+            # More than a loop has threads in its pool.
+            watches = asyncio.gather(*(files.watch("/acme") for _ in range(40)))
+            await asyncio.sleep(0)
+            try:
+                await asyncio.wait_for(files.stat("/acme"), LONG)
+            finally:
+                may_open.set()
+            await watches
+
+    monkeypatch.setattr(gridlog.Client, "watch", lambda *_, after: may_open.wait())
+    monkeypatch.setattr(SharedStream, "add", add_too_late)
     asyncio.run(main())
