@@ -87,6 +87,9 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 			}
 			if time.Since(began) > patience/2 {
 				patience = min(2*patience, time.Minute)
+				if read, isRead := any(request).(*pb.ReadRequest); isRead {
+					read.MaxBytes = max(read.MaxBytes/8, smallestPageBytes)
+				}
 			}
 			if sleep(ctx, min(pause/2+rand.N(pause/2), time.Until(p.deadline))) && time.Now().Before(p.deadline) {
 				if p.afterRefusal != nil && !inDoubt {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -20,6 +21,12 @@ const (
 	ErrFull Code = "full"
 	// A record has over 255 KiB, or the records together have over 255.5 KiB.
 	ErrTooLarge Code = "too_large"
+)
+
+// A read asks for a smaller page after a slow attempt, since its link may be thin.
+const (
+	fullPageBytes     = 1 << 20
+	smallestPageBytes = 16 << 10
 )
 
 // A Stream is a named sequence of records, in a cluster of the state machine `stream`. Their
@@ -62,7 +69,8 @@ func (s Stream) append(ctx context.Context, end *uint64, records [][]byte) (uint
 // Read returns one page from a position, or with nil from the oldest record that is kept. The page
 // is empty only at the end of the stream.
 func (s Stream) Read(ctx context.Context, from *uint64) (*Page, error) {
-	return read(ctx, s.client, onStreams(pb.StreamsClient.Read), &pb.ReadRequest{Stream: s.name, Position: from})
+	request := &pb.ReadRequest{Stream: s.name, Position: from, MaxBytes: fullPageBytes}
+	return read(ctx, s.client, onStreams(pb.StreamsClient.Read), request)
 }
 
 // Follow gives every record once and in order, in pages, from a position or with nil from the oldest.
@@ -73,15 +81,18 @@ func (s Stream) Follow(ctx context.Context, from *uint64) iter.Seq2[*Page, error
 		from = new(*from)
 	}
 	return func(yield func(*Page, error) bool) {
-		for position := from; ; {
-			request := &pb.ReadRequest{Stream: s.name, Position: position, Wait: true}
+		request := &pb.ReadRequest{Stream: s.name, Position: from, Wait: true, MaxBytes: fullPageBytes}
+		for {
+			began := time.Now()
 			page, err := read(ctx, s.client, onStreams(pb.StreamsClient.Read), request)
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			next := page.First + uint64(len(page.Records))
-			position = &next
+			if time.Since(began) < firstPatience/2 {
+				request.MaxBytes = min(2*request.MaxBytes, fullPageBytes)
+			}
+			request.Position, request.LastDelete = new(page.First+uint64(len(page.Records))), page.LastDelete
 			if len(page.Records) > 0 && !yield(page, nil) {
 				return
 			}

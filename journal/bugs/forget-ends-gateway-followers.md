@@ -6,6 +6,8 @@
 
 **Cause.** A gateway makes a new follower for each read, which knew nothing of deletes. So a `forget` between the last poll of one read and the first of the next looked like a loss.
 
-**Open.** The fault case of this name shows it.
+**Fix.** A response for an absent stream has the follower's `last_delete`, and the Go and Python clients send it with their next read. So the gateway keeps nothing. A client or a gateway of 0.2.0 skips the field.
 
-**A fix that is not merged.** The gateway remembered each absent stream for four seconds, and the case then passed 20 runs of 20. But nothing counted or limited that table, which any caller could grow with new names.
+**Test.** The fault case of this name.
+
+**A fix that was dropped.** The gateway remembered each absent stream for four seconds, and the case then passed 20 runs of 20. But nothing counted or limited that table, which any caller could grow with new names.

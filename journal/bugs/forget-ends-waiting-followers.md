@@ -12,7 +12,7 @@ If it is unchanged, no records have been deleted meanwhile, so the follower move
 Simply going on was rejected, since it can skip records in silence.
 
 **Where it stops.** A follower still gets the error if a stream of its partition was deleted, and a `forget` ran, both between two of its polls. So does one that comes back with
-only a position after a `forget`, as a gateway's caller does if the `forget` falls between two of its reads. The cluster then cannot tell whether records were missed.
+only a position after a `forget`, as [a gateway's caller did](forget-ends-gateway-followers.md) if the `forget` fell between two of its reads. The cluster then cannot tell whether records were missed.
 
 **Test.** The fault case of this name, and `a_waiting_follower_passes_over_a_floor_only_if_it_has_missed_nothing`.
 

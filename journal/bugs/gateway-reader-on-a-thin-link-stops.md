@@ -6,4 +6,9 @@
 
 **Cause.** A call's attempts get 1, 2, 4 and 3 s, and each drops an answer that is arriving. gRPC shows no progress within a message.
 
-**Open.** The case of this name shows it. Longer attempts would slow the move from a frozen gateway. A limit on bytes in `ReadRequest`, which a follower halves after a timeout, has not been tried.
+**Fix.** `ReadRequest` has a limit on bytes. After a slow attempt, a client asks for an eighth as much, down to 16 KiB. An iterator keeps its limit, and doubles it after each page that comes within half a second.
+Longer attempts were rejected, since they would slow the move from a frozen gateway.
+
+**Tests.** The fault case of this name, and `test_a_smaller_page_has_at_least_one_record`.
+
+**Cost.** After an outage, up to six pages are smaller than they need be. The gateway still reads a full page from the cluster for each small one. A gateway of 0.2.0 skips the limit.

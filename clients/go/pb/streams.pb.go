@@ -144,7 +144,12 @@ type ReadRequest struct {
 	Position *uint64 `protobuf:"varint,2,opt,name=position,proto3,oneof" json:"position,omitempty"`
 	// Waits up to 400 ms for a record, and takes a stream that does not exist yet for an empty one.
 	// To follow a stream, repeat such a read from `first` plus the number of records.
-	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	// With `wait`: that of the response that led to `position`. It lets a follower go on waiting for
+	// its stream to be made when deleted streams are forgotten.
+	LastDelete *uint64 `protobuf:"varint,4,opt,name=last_delete,json=lastDelete,proto3,oneof" json:"last_delete,omitempty"`
+	// Asks for a smaller page, which still has its first record. 0 stands for a full one, of 1 MiB.
+	MaxBytes      uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,13 +205,29 @@ func (x *ReadRequest) GetWait() bool {
 	return false
 }
 
+func (x *ReadRequest) GetLastDelete() uint64 {
+	if x != nil && x.LastDelete != nil {
+		return *x.LastDelete
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the first record.
 	First   uint64   `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// The position that the stream's next record will get.
-	End           uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	End uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// May be set while the stream does not exist. Send it with the next read.
+	LastDelete    *uint64 `protobuf:"varint,4,opt,name=last_delete,json=lastDelete,proto3,oneof" json:"last_delete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +279,13 @@ func (x *ReadResponse) GetRecords() [][]byte {
 func (x *ReadResponse) GetEnd() uint64 {
 	if x != nil {
 		return x.End
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetLastDelete() uint64 {
+	if x != nil && x.LastDelete != nil {
+		return *x.LastDelete
 	}
 	return 0
 }
@@ -732,16 +760,23 @@ const file_gridlog_v1_streams_proto_rawDesc = "" +
 	"\x06if_end\x18\x04 \x01(\x04H\x00R\x05ifEnd\x88\x01\x01B\t\n" +
 	"\a_if_end\"&\n" +
 	"\x0eAppendResponse\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\"g\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\"\xba\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1f\n" +
 	"\bposition\x18\x02 \x01(\x04H\x00R\bposition\x88\x01\x01\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04waitB\v\n" +
-	"\t_position\"P\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\x12$\n" +
+	"\vlast_delete\x18\x04 \x01(\x04H\x01R\n" +
+	"lastDelete\x88\x01\x01\x12\x1b\n" +
+	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytesB\v\n" +
+	"\t_positionB\x0e\n" +
+	"\f_last_delete\"\x86\x01\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"o\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\x12$\n" +
+	"\vlast_delete\x18\x04 \x01(\x04H\x00R\n" +
+	"lastDelete\x88\x01\x01B\x0e\n" +
+	"\f_last_delete\"o\n" +
 	"\vTrimRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x16\n" +
@@ -853,6 +888,7 @@ func file_gridlog_v1_streams_proto_init() {
 	file_gridlog_v1_namespace_proto_init()
 	file_gridlog_v1_streams_proto_msgTypes[0].OneofWrappers = []any{}
 	file_gridlog_v1_streams_proto_msgTypes[2].OneofWrappers = []any{}
+	file_gridlog_v1_streams_proto_msgTypes[3].OneofWrappers = []any{}
 	file_gridlog_v1_streams_proto_msgTypes[5].OneofWrappers = []any{}
 	file_gridlog_v1_streams_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

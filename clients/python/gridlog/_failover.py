@@ -21,10 +21,11 @@ from ._gateways import (
     Closed,
     Cluster,
     Gateway,
-    without_wait,
 )
+from ._stream_reads import ease
 from ._tls import Tls
 from ._waiting import BLOCKING, Waiting, finish
+from .v1.streams_pb2 import ReadRequest
 
 # gRPC raises these for a channel that has been closed, and for a thread that cannot be started.
 CANNOT_PROBE = (ValueError, RuntimeError)
@@ -139,9 +140,11 @@ class Gateways:
             else:
                 own = last
             self.leave(gateway)
-            now, request = time.monotonic(), without_wait(method, request)
-            if now - began > patience / 2:
+            now = time.monotonic()
+            if was_slow := now - began > patience / 2:
                 patience *= 2
+            if isinstance(request, ReadRequest):
+                ease(request, was_slow)
             await waiting.sleep(max(0, min(random.uniform(pause / 2, pause), deadline - now)))
             if time.monotonic() >= deadline:
                 break

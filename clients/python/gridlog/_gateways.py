@@ -1,7 +1,6 @@
 """One gateway: its connections, its health, and single attempts at it."""
 
 import contextlib
-import copy
 import itertools
 import math
 import re
@@ -425,14 +424,6 @@ class Gateway:
 
 def _is_long_poll(method: str, request: Any) -> bool:
     return method == "Read" and request.wait
-
-
-def without_wait(method: str, request: Any) -> Any:
-    """The request to send again. Forks could keep a long poll that began anew from ever ending."""
-    if _is_long_poll(method, request):
-        request = copy.copy(request)
-        request.wait = False
-    return request
 
 
 def _release(calls: list[SharedCall]) -> None:

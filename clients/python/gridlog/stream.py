@@ -7,6 +7,7 @@ from ._operations import Operations
 from ._pages import AsyncItems, Items
 from ._requests import MAX_REQUEST_BYTES, Send, build
 from ._snapshots import with_snapshots
+from ._stream_reads import Cursor
 from ._waiting import blocking
 from .v1 import streams_pb2 as pb
 
@@ -35,13 +36,13 @@ class AsyncStream:
 
     def read(self, position: int | None = None) -> AsyncItems[tuple[int, bytes]]:
         """Each position and record, from `position` or the oldest, up to the present end."""
-        end = None
+        cursor, end = Cursor(self._read, self.name, position), None
 
         async def fetch() -> tuple[Iterable[tuple[int, bytes]], bool]:
-            nonlocal position, end
-            page = await self._page(position, wait=False)
-            position, end = page.first + len(page.records), page.end if end is None else end
-            return zip(range(page.first, end), page.records), position < end
+            nonlocal end
+            page = await cursor.read()
+            end = page.end if end is None else end
+            return zip(range(page.first, end), page.records), cursor.position < end
 
         return AsyncItems(fetch)
 
@@ -50,11 +51,10 @@ class AsyncStream:
 
         It never ends. After an error or a cancelled wait, it goes on from where it was.
         """
+        cursor = Cursor(self._read, self.name, position)
 
         async def fetch() -> tuple[Iterable[tuple[int, bytes]], bool]:
-            nonlocal position
-            page = await self._page(position, wait=True)
-            position = page.first + len(page.records)
+            page = await cursor.wait()
             return enumerate(page.records, page.first), True
 
         return AsyncItems(fetch)
@@ -87,10 +87,6 @@ class AsyncStream:
         """
         request = build(pb.DeleteStreamRequest, stream=self.name, if_end=if_end)
         await self._write("DeleteStream", request)
-
-    async def _page(self, position: int | None, *, wait: bool) -> pb.ReadResponse:
-        request = build(pb.ReadRequest, stream=self.name, position=position, wait=wait)
-        return await self._read("Read", request)
 
 
 class Stream:

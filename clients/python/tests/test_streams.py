@@ -6,7 +6,10 @@ import pytest
 from test_sharing import async_client
 
 from gridlog import errors
+from gridlog._gateways import Gateway
+from gridlog._stream_reads import Cursor
 from gridlog._waiting import finish
+from gridlog.v1.streams_pb2 import ReadRequest
 
 
 @pytest.fixture
@@ -48,7 +51,7 @@ def test_a_stream_answers_or_fails_with_typed_errors(files):
     pytest.raises(errors.NotFound, stream.info)
     pytest.raises(errors.NotFound, next, stream.follow(4))
     # A follower that has missed nothing waits for the stream to be made again.
-    assert finish(stream._operations._page(None, wait=True)).first == 5
+    assert finish(Cursor(stream._operations._read, stream.name, None).wait()).first == 5
     assert stream.append([b"f"]) == range(5, 6)
 
 
@@ -64,6 +67,30 @@ def test_a_follower_gets_every_record_once_through_a_leader_kill_and_a_gateway_k
             assert stream.append(records[first : first + 1000]).start == first
         assert followed.result() == list(enumerate(records))
     assert list(stream.read()) == list(enumerate(records))
+
+
+def test_a_follower_goes_on_waiting_for_its_stream_after_a_failed_attempt(files, monkeypatch):
+    stream, attempt, reads = files.stream("acme/orders"), Gateway.attempt, itertools.count()
+
+    def failing_once(gateway, method, request, deadline):
+        number = next(reads) if method == "Read" else None
+        if number == 0:
+            raise errors.Unknown("the connection broke")
+        if number == 2:
+            stream.append([b"a"])
+        return attempt(gateway, method, request, deadline)
+
+    monkeypatch.setattr(Gateway, "attempt", failing_once)
+    assert next(stream.follow()) == (0, b"a")
+
+
+def test_a_smaller_page_has_at_least_one_record(files):
+    files.stream("acme/orders").append([bytes(100)] * 5)
+    for wait in [False, True]:
+        for max_bytes, count in [(0, 5), (1, 1), (250, 2)]:
+            request = ReadRequest(stream="acme/orders", wait=wait, max_bytes=max_bytes)
+            page = finish(files._operations._read("Read", request))
+            assert (page.first, len(page.records), page.end) == (0, count, 5)
 
 
 def test_tasks_append_read_and_follow(cluster):

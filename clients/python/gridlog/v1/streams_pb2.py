@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from gridlog.v1 import namespace_pb2 as gridlog_dot_v1_dot_namespace__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18gridlog/v1/streams.proto\x12\ngridlog.v1\x1a\x1agridlog/v1/namespace.proto\"x\n\rAppendRequest\x12&\n\x08identity\x18\x01 \x01(\x0b\x32\x14.gridlog.v1.Identity\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x0f\n\x07records\x18\x03 \x03(\x0c\x12\x13\n\x06if_end\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\t\n\x07_if_end\"\x1f\n\x0e\x41ppendResponse\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\"O\n\x0bReadRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x15\n\x08position\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x0c\n\x04wait\x18\x03 \x01(\x08\x42\x0b\n\t_position\";\n\x0cReadResponse\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0f\n\x07records\x18\x02 \x03(\x0c\x12\x0b\n\x03\x65nd\x18\x03 \x01(\x04\"U\n\x0bTrimRequest\x12&\n\x08identity\x18\x01 \x01(\x0b\x32\x14.gridlog.v1.Identity\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x0e\n\x06\x62\x65\x66ore\x18\x03 \x01(\x04\"\x9d\x01\n\rRetainRequest\x12&\n\x08identity\x18\x01 \x01(\x0b\x32\x14.gridlog.v1.Identity\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x16\n\tmax_bytes\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x1b\n\x0etrim_when_full\x18\x04 \x01(\x08H\x01\x88\x01\x01\x42\x0c\n\n_max_bytesB\x11\n\x0f_trim_when_full\"\x1d\n\x0bInfoRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\"m\n\x13\x44\x65leteStreamRequest\x12&\n\x08identity\x18\x01 \x01(\x0b\x32\x14.gridlog.v1.Identity\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x13\n\x06if_end\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\t\n\x07_if_end\"\x16\n\x14\x44\x65leteStreamResponse\"2\n\x12ListStreamsRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x0c\n\x04page\x18\x02 \x01(\x0c\"\xaf\x01\n\x13ListStreamsResponse\x12=\n\x07streams\x18\x01 \x03(\x0b\x32,.gridlog.v1.ListStreamsResponse.StreamsEntry\x12\x11\n\tnext_page\x18\x02 \x01(\x0c\x1a\x46\n\x0cStreamsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12%\n\x05value\x18\x02 \x01(\x0b\x32\x16.gridlog.v1.StreamInfo:\x02\x38\x01\"b\n\nStreamInfo\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0b\n\x03\x65nd\x18\x02 \x01(\x04\x12\r\n\x05\x62ytes\x18\x03 \x01(\x04\x12\x11\n\tmax_bytes\x18\x04 \x01(\x04\x12\x16\n\x0etrim_when_full\x18\x05 \x01(\x08\x32\xd7\x03\n\x07Streams\x12?\n\x06\x41ppend\x12\x19.gridlog.v1.AppendRequest\x1a\x1a.gridlog.v1.AppendResponse\x12\x39\n\x04Read\x12\x17.gridlog.v1.ReadRequest\x1a\x18.gridlog.v1.ReadResponse\x12\x37\n\x04Trim\x12\x17.gridlog.v1.TrimRequest\x1a\x16.gridlog.v1.StreamInfo\x12;\n\x06Retain\x12\x19.gridlog.v1.RetainRequest\x1a\x16.gridlog.v1.StreamInfo\x12\x37\n\x04Info\x12\x17.gridlog.v1.InfoRequest\x1a\x16.gridlog.v1.StreamInfo\x12Q\n\x0c\x44\x65leteStream\x12\x1f.gridlog.v1.DeleteStreamRequest\x1a .gridlog.v1.DeleteStreamResponse\x12N\n\x0bListStreams\x12\x1e.gridlog.v1.ListStreamsRequest\x1a\x1f.gridlog.v1.ListStreamsResponseB\x0cZ\ngridlog/pbb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18gridlog/v1/streams.proto\x12\ngridlog.v1\x1a\x1agridlog/v1/namespace.proto\"x\n\rAppendRequest\x12&\n\x08identity\x18\x01 \x01(\x0b\x32\x14.gridlog.v1.Identity\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x0f\n\x07records\x18\x03 \x03(\x0c\x12\x13\n\x06if_end\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\t\n\x07_if_end\"\x1f\n\x0e\x41ppendResponse\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\"\x8c\x01\n\x0bReadRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x15\n\x08position\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x0c\n\x04wait\x18\x03 \x01(\x08\x12\x18\n\x0blast_delete\x18\x04 \x01(\x04H\x01\x88\x01\x01\x12\x11\n\tmax_bytes\x18\x05 \x01(\rB\x0b\n\t_positionB\x0e\n\x0c_last_delete\"e\n\x0cReadResponse\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0f\n\x07records\x18\x02 \x03(\x0c\x12\x0b\n\x03\x65nd\x18\x03 \x01(\x04\x12\x18\n\x0blast_delete\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\x0e\n\x0c_last_delete\"U\n\x0bTrimRequest\x12&\n\x08identity\x18\x01 \x01(\x0b\x32\x14.gridlog.v1.Identity\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x0e\n\x06\x62\x65\x66ore\x18\x03 \x01(\x04\"\x9d\x01\n\rRetainRequest\x12&\n\x08identity\x18\x01 \x01(\x0b\x32\x14.gridlog.v1.Identity\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x16\n\tmax_bytes\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x1b\n\x0etrim_when_full\x18\x04 \x01(\x08H\x01\x88\x01\x01\x42\x0c\n\n_max_bytesB\x11\n\x0f_trim_when_full\"\x1d\n\x0bInfoRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\"m\n\x13\x44\x65leteStreamRequest\x12&\n\x08identity\x18\x01 \x01(\x0b\x32\x14.gridlog.v1.Identity\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x13\n\x06if_end\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\t\n\x07_if_end\"\x16\n\x14\x44\x65leteStreamResponse\"2\n\x12ListStreamsRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x0c\n\x04page\x18\x02 \x01(\x0c\"\xaf\x01\n\x13ListStreamsResponse\x12=\n\x07streams\x18\x01 \x03(\x0b\x32,.gridlog.v1.ListStreamsResponse.StreamsEntry\x12\x11\n\tnext_page\x18\x02 \x01(\x0c\x1a\x46\n\x0cStreamsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12%\n\x05value\x18\x02 \x01(\x0b\x32\x16.gridlog.v1.StreamInfo:\x02\x38\x01\"b\n\nStreamInfo\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0b\n\x03\x65nd\x18\x02 \x01(\x04\x12\r\n\x05\x62ytes\x18\x03 \x01(\x04\x12\x11\n\tmax_bytes\x18\x04 \x01(\x04\x12\x16\n\x0etrim_when_full\x18\x05 \x01(\x08\x32\xd7\x03\n\x07Streams\x12?\n\x06\x41ppend\x12\x19.gridlog.v1.AppendRequest\x1a\x1a.gridlog.v1.AppendResponse\x12\x39\n\x04Read\x12\x17.gridlog.v1.ReadRequest\x1a\x18.gridlog.v1.ReadResponse\x12\x37\n\x04Trim\x12\x17.gridlog.v1.TrimRequest\x1a\x16.gridlog.v1.StreamInfo\x12;\n\x06Retain\x12\x19.gridlog.v1.RetainRequest\x1a\x16.gridlog.v1.StreamInfo\x12\x37\n\x04Info\x12\x17.gridlog.v1.InfoRequest\x1a\x16.gridlog.v1.StreamInfo\x12Q\n\x0c\x44\x65leteStream\x12\x1f.gridlog.v1.DeleteStreamRequest\x1a .gridlog.v1.DeleteStreamResponse\x12N\n\x0bListStreams\x12\x1e.gridlog.v1.ListStreamsRequest\x1a\x1f.gridlog.v1.ListStreamsResponseB\x0cZ\ngridlog/pbb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -39,28 +39,28 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_APPENDREQUEST']._serialized_end=188
   _globals['_APPENDRESPONSE']._serialized_start=190
   _globals['_APPENDRESPONSE']._serialized_end=221
-  _globals['_READREQUEST']._serialized_start=223
-  _globals['_READREQUEST']._serialized_end=302
-  _globals['_READRESPONSE']._serialized_start=304
-  _globals['_READRESPONSE']._serialized_end=363
-  _globals['_TRIMREQUEST']._serialized_start=365
-  _globals['_TRIMREQUEST']._serialized_end=450
-  _globals['_RETAINREQUEST']._serialized_start=453
-  _globals['_RETAINREQUEST']._serialized_end=610
-  _globals['_INFOREQUEST']._serialized_start=612
-  _globals['_INFOREQUEST']._serialized_end=641
-  _globals['_DELETESTREAMREQUEST']._serialized_start=643
-  _globals['_DELETESTREAMREQUEST']._serialized_end=752
-  _globals['_DELETESTREAMRESPONSE']._serialized_start=754
-  _globals['_DELETESTREAMRESPONSE']._serialized_end=776
-  _globals['_LISTSTREAMSREQUEST']._serialized_start=778
-  _globals['_LISTSTREAMSREQUEST']._serialized_end=828
-  _globals['_LISTSTREAMSRESPONSE']._serialized_start=831
-  _globals['_LISTSTREAMSRESPONSE']._serialized_end=1006
-  _globals['_LISTSTREAMSRESPONSE_STREAMSENTRY']._serialized_start=936
-  _globals['_LISTSTREAMSRESPONSE_STREAMSENTRY']._serialized_end=1006
-  _globals['_STREAMINFO']._serialized_start=1008
-  _globals['_STREAMINFO']._serialized_end=1106
-  _globals['_STREAMS']._serialized_start=1109
-  _globals['_STREAMS']._serialized_end=1580
+  _globals['_READREQUEST']._serialized_start=224
+  _globals['_READREQUEST']._serialized_end=364
+  _globals['_READRESPONSE']._serialized_start=366
+  _globals['_READRESPONSE']._serialized_end=467
+  _globals['_TRIMREQUEST']._serialized_start=469
+  _globals['_TRIMREQUEST']._serialized_end=554
+  _globals['_RETAINREQUEST']._serialized_start=557
+  _globals['_RETAINREQUEST']._serialized_end=714
+  _globals['_INFOREQUEST']._serialized_start=716
+  _globals['_INFOREQUEST']._serialized_end=745
+  _globals['_DELETESTREAMREQUEST']._serialized_start=747
+  _globals['_DELETESTREAMREQUEST']._serialized_end=856
+  _globals['_DELETESTREAMRESPONSE']._serialized_start=858
+  _globals['_DELETESTREAMRESPONSE']._serialized_end=880
+  _globals['_LISTSTREAMSREQUEST']._serialized_start=882
+  _globals['_LISTSTREAMSREQUEST']._serialized_end=932
+  _globals['_LISTSTREAMSRESPONSE']._serialized_start=935
+  _globals['_LISTSTREAMSRESPONSE']._serialized_end=1110
+  _globals['_LISTSTREAMSRESPONSE_STREAMSENTRY']._serialized_start=1040
+  _globals['_LISTSTREAMSRESPONSE_STREAMSENTRY']._serialized_end=1110
+  _globals['_STREAMINFO']._serialized_start=1112
+  _globals['_STREAMINFO']._serialized_end=1210
+  _globals['_STREAMS']._serialized_start=1213
+  _globals['_STREAMS']._serialized_end=1684
 # @@protoc_insertion_point(module_scope)

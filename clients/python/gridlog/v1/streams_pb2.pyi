@@ -26,24 +26,30 @@ class AppendResponse(_message.Message):
     def __init__(self, first: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("stream", "position", "wait")
+    __slots__ = ("stream", "position", "wait", "last_delete", "max_bytes")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
+    LAST_DELETE_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     stream: str
     position: int
     wait: bool
-    def __init__(self, stream: _Optional[str] = ..., position: _Optional[int] = ..., wait: _Optional[bool] = ...) -> None: ...
+    last_delete: int
+    max_bytes: int
+    def __init__(self, stream: _Optional[str] = ..., position: _Optional[int] = ..., wait: _Optional[bool] = ..., last_delete: _Optional[int] = ..., max_bytes: _Optional[int] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("first", "records", "end")
+    __slots__ = ("first", "records", "end", "last_delete")
     FIRST_FIELD_NUMBER: _ClassVar[int]
     RECORDS_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
+    LAST_DELETE_FIELD_NUMBER: _ClassVar[int]
     first: int
     records: _containers.RepeatedScalarFieldContainer[bytes]
     end: int
-    def __init__(self, first: _Optional[int] = ..., records: _Optional[_Iterable[bytes]] = ..., end: _Optional[int] = ...) -> None: ...
+    last_delete: int
+    def __init__(self, first: _Optional[int] = ..., records: _Optional[_Iterable[bytes]] = ..., end: _Optional[int] = ..., last_delete: _Optional[int] = ...) -> None: ...
 
 class TrimRequest(_message.Message):
     __slots__ = ("identity", "stream", "before")

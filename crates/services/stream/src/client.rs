@@ -339,4 +339,15 @@ impl Follower {
     pub fn position(&self) -> Option<u64> {
         self.next
     }
+
+    /// While it waits for the stream to be made, this is what shows that it has missed nothing when
+    /// deleted streams are forgotten.
+    pub fn last_delete(&self) -> Option<u64> {
+        self.last_delete
+    }
+
+    /// Takes over the [`last_delete`](Self::last_delete) of a follower that was at the same position.
+    pub fn with_last_delete(self, last_delete: Option<u64>) -> Follower {
+        Follower { last_delete, ..self }
+    }
 }

@@ -8,8 +8,22 @@ use futures_util::future::{BoxFuture, Shared, WeakShared};
 use gridlog_stream::{Error, Follower, Page};
 use parking_lot::Mutex;
 
-/// The records, if there are any, and the position after them.
-type NextPage = BoxFuture<'static, Result<(Option<Arc<Page>>, u64), Error>>;
+/// The records, if there are any, and the place after them.
+type NextPage = BoxFuture<'static, Result<(Option<Arc<Page>>, Place), Error>>;
+
+/// What a caller carries from one read's follower to the next, so that the gateway keeps nothing.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub position: u64,
+    pub last_delete: Option<u64>,
+}
+
+impl Place {
+    pub fn of(follower: &Follower) -> Place {
+        let position = follower.position().expect("it has had an answer");
+        Place { position, last_delete: follower.last_delete() }
+    }
+}
 
 /// The waits of one name's callers, by stream and position.
 #[derive(Default)]
@@ -29,7 +43,7 @@ impl Followers {
         }
         let wait = async move {
             let page = follower.wait().await?;
-            Ok((page.map(Arc::new), follower.position().unwrap_or(end)))
+            Ok((page.map(Arc::new), Place::of(&follower)))
         };
         let wait = wait.boxed().shared();
         waits.insert(key, wait.downgrade().expect("it has not been polled"));

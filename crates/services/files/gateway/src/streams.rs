@@ -9,7 +9,7 @@ use gridlog_stream::{
 use tokio::time::{Instant, timeout_at};
 use tonic::{Code, Response, Status};
 
-use crate::followers::Followers;
+use crate::followers::{Followers, Place};
 use crate::request::{Request, caller, patience};
 use crate::{pb, refusal};
 
@@ -17,6 +17,8 @@ use crate::{pb, refusal};
 const LONGEST_WAIT: Duration = Duration::from_millis(400);
 /// Each record of a response is allocated, so a page of tiny ones is cut short.
 const MOST_RECORDS_IN_A_PAGE: usize = 16 << 10;
+/// The least that a record's tag and length take in a response.
+const RECORD_OVERHEAD_BYTES: usize = 2;
 
 pub struct Service;
 
@@ -36,12 +38,13 @@ impl Service {
     }
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadResponse> {
-        let pb::ReadRequest { ref stream, position, wait } = *request.get_ref();
+        let read @ &pb::ReadRequest { ref stream, position, wait, max_bytes, .. } =
+            request.get_ref();
         let followers = caller(&request).followers();
         let work = |streams: Streams| async move {
             match wait {
-                true => read_or_wait(followers, &streams, stream, position).await,
-                false => streams.read(stream, position).await.map(|page| (&page).into()),
+                true => read_or_wait(followers, &streams, read).await,
+                false => streams.read(stream, position).await.map(|it| response(&it, max_bytes)),
             }
         };
         serve("read", &request, stream, None, work).await
@@ -139,29 +142,40 @@ async fn serve<Q, A, Work: Future<Output = Result<A, Error>>>(
 async fn read_or_wait(
     followers: &Followers,
     streams: &Streams,
-    stream: &str,
-    position: Option<u64>,
+    request: &pb::ReadRequest,
 ) -> Result<pb::ReadResponse, Error> {
+    let pb::ReadRequest { ref stream, position, last_delete, max_bytes, .. } = *request;
     let until = Instant::now() + LONGEST_WAIT.min(streams.client().timeout() / 2);
-    let mut follower = streams.follow(stream, position);
+    let mut follower = streams.follow(stream, position).with_last_delete(last_delete);
     if let Some(page) = follower.poll().await?.filter(|page| !page.positions.is_empty()) {
-        return Ok((&page).into());
+        return Ok(response(&page, max_bytes));
     }
-    let end = follower.position().expect("it has had an answer");
-    let empty_at = |end| pb::ReadResponse { first: end, records: Vec::new(), end };
-    match timeout_at(until, followers.next_page(follower, stream, end)).await {
-        Ok(Ok((Some(page), _))) => Ok((&*page).into()),
+    let end = Place::of(&follower);
+    let empty_at = |Place { position, last_delete }| pb::ReadResponse {
+        first: position,
+        records: Vec::new(),
+        end: position,
+        last_delete,
+    };
+    match timeout_at(until, followers.next_page(follower, stream, end.position)).await {
+        Ok(Ok((Some(page), _))) => Ok(response(&page, max_bytes)),
         Ok(Ok((None, later_end))) => Ok(empty_at(later_end)),
         // If a failure lasts, the caller's next read meets it.
         Ok(Err(_)) | Err(_) => Ok(empty_at(end)),
     }
 }
 
-impl From<&Page> for pb::ReadResponse {
-    fn from(page: &Page) -> pb::ReadResponse {
-        let records = page.records().take(MOST_RECORDS_IN_A_PAGE).map(|(_, it)| it.to_vec());
-        pb::ReadResponse { first: page.positions.start, records: records.collect(), end: page.end }
+/// The page's first record, and those after it that fit. A limit of 0 is none.
+fn response(page: &Page, max_bytes: u32) -> pb::ReadResponse {
+    let (mut records, mut bytes) = (Vec::new(), 0);
+    for (_, record) in page.records().take(MOST_RECORDS_IN_A_PAGE) {
+        bytes += record.len() + RECORD_OVERHEAD_BYTES;
+        if max_bytes != 0 && bytes > max_bytes as usize && !records.is_empty() {
+            break;
+        }
+        records.push(record.to_vec());
     }
+    pb::ReadResponse { first: page.positions.start, records, end: page.end, last_delete: None }
 }
 
 impl From<Info> for pb::StreamInfo {
