@@ -86,10 +86,10 @@ func (l *Lease) Release(ctx context.Context) error {
 	}
 	ctx, cancel := l.client.bounded(ctx)
 	defer cancel()
-	err := l.reach(func(path string, id *uint64) error {
+	err := l.reach(func(path string, id *uint64) (string, error) {
 		q := &pb.LeaseReleaseRequest{Path: path, Token: l.Token, Id: id}
 		_, err := write(ctx, l.client, pb.NamespaceClient.LeaseRelease, q, &q.Identity)
-		return err
+		return "", err
 	})
 	if file, _ := l.state(); file.mayHaveBeenDeleted() && isNotThere(err) {
 		return nil
@@ -110,13 +110,19 @@ func (l *Lease) state() (file leasedFile, until time.Time) {
 	return file, until
 }
 
+// Renames can take a file to a longer path, where only a write that follows its lease can reach it.
+const maxPathBytes = 4096
+
 // reach makes a write with the token at the file's likely path, or else wherever it is.
-func (l *Lease) reach(send func(path string, id *uint64) error) error {
+func (l *Lease) reach(send func(path string, id *uint64) (foundAt string, _ error)) (err error) {
 	file, _ := l.state()
-	err := send(file.path, nil)
-	hasStrayed := isNotThere(err)
+	hasStrayed, foundAt := true, ""
+	if len(file.path) <= maxPathBytes {
+		_, err = send(file.path, nil)
+		hasStrayed = isNotThere(err)
+	}
 	if hasStrayed {
-		err = send(file.seenAt, following(true))
+		foundAt, err = send(file.seenAt, following(true))
 	}
 	if err != nil {
 		return err
@@ -127,6 +133,9 @@ func (l *Lease) reach(send func(path string, id *uint64) error) error {
 		}
 		if l.file.path == file.path && l.file.moves == 0 {
 			l.file.hasStrayed = hasStrayed
+			if foundAt != "" {
+				l.file.path, l.file.seenAt = foundAt, foundAt
+			}
 		}
 	})
 	return nil
@@ -190,10 +199,10 @@ func (l *Lease) renew() error {
 	ctx, cancel := context.WithDeadline(l.held, until)
 	defer cancel()
 	until = time.Now().Add(l.ttl)
-	err := l.reach(func(path string, id *uint64) error {
+	err := l.reach(func(path string, id *uint64) (string, error) {
 		q := &pb.LeaseRenewRequest{Path: path, Token: l.Token, Id: id}
-		_, err := write(ctx, l.client, pb.NamespaceClient.LeaseRenew, q, &q.Identity)
-		return err
+		answer, err := write(ctx, l.client, pb.NamespaceClient.LeaseRenew, q, &q.Identity)
+		return answer.GetPath(), err
 	})
 	if err != nil {
 		return err

@@ -3776,7 +3776,10 @@ func (x *LeaseRenewRequest) GetId() uint64 {
 }
 
 type LeaseRenewResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the file was found, if it had to be searched for and that path has at most 4,096 bytes.
+	// Ask there next time. A repeat of the request may leave it empty.
+	Path          string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3809,6 +3812,13 @@ func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LeaseRenewResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRenewResponse) Descriptor() ([]byte, []int) {
 	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *LeaseRenewResponse) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 type LeaseReleaseRequest struct {
@@ -4898,8 +4908,9 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x02id\x18\x06 \x01(\x04H\x02R\x02id\x88\x01\x01B\t\n" +
 	"\a_ttl_msB\b\n" +
 	"\x06_if_idB\x05\n" +
-	"\x03_id\"\x14\n" +
-	"\x12LeaseRenewResponse\"\xb1\x01\n" +
+	"\x03_id\"(\n" +
+	"\x12LeaseRenewResponse\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\"\xb1\x01\n" +
 	"\x13LeaseReleaseRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +

@@ -19,6 +19,8 @@ from .v1 import namespace_pb2 as pb
 
 # What a renewal or a release gets if the leased file is not at its path.
 NOT_THERE = (errors.NotFound, errors.NotADirectory, errors.IsADirectory, errors.LeaseLost)
+# Renames can take a file to a longer path, where only a write that follows its lease can reach it.
+MAX_PATH_BYTES = 4096
 # A recursive delete that a lease has stopped goes again if it lacked one of its client's tokens. One
 # that is being granted may arrive only after the first repeat.
 MOST_REPEATS = 3
@@ -52,7 +54,7 @@ class LeasedFile:
     # That of its `LeasedFiles`, which guards every change of the fields.
     lock: threading.Lock
     ttl: float
-    # Where the client's own renames would have taken it.
+    # Where the client's own renames would have taken it since it was last seen.
     path: str
     # Where it has certainly been. The service can follow it from there.
     seen_at: str
@@ -106,16 +108,19 @@ class LeasedFile:
 
     async def reach(self, write: Send, method: str, kind: type) -> None:
         """Makes a write with the token at the file's likely path, or else wherever it is."""
-        path, has_strayed = self.path, False
-        try:
-            await write(method, build(kind, path=path, token=self.token))
-            self.seen_at = path
-        except NOT_THERE:
-            await write(method, build(kind, path=self.seen_at, token=self.token, id=0))
-            has_strayed = True
+        path, has_strayed, found_at = self.path, True, ""
+        if len(path.encode()) <= MAX_PATH_BYTES:
+            with contextlib.suppress(*NOT_THERE):
+                await write(method, build(kind, path=path, token=self.token))
+                self.seen_at, has_strayed = path, False
+        if has_strayed:
+            answer = await write(method, build(kind, path=self.seen_at, token=self.token, id=0))
+            found_at = answer.path if isinstance(answer, pb.LeaseRenewResponse) else ""
         with self.lock:
             if path == self.path and not self.moves:
                 self.has_strayed = has_strayed
+                if found_at:
+                    self.path = self.seen_at = found_at
 
 
 class Move(NamedTuple):

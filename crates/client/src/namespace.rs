@@ -154,11 +154,21 @@ impl Namespace {
     }
 
     /// The general form of [`execute`](Self::execute). It saves making a client for each operation.
-    #[allow(clippy::manual_async_fn, reason = "its future would hold the operation twice")]
     pub fn execute_on<'a>(
         &self,
         terms: Terms,
         op: impl Borrow<Op<'a>>,
+    ) -> impl Future<Output = Result<Answer, Error>> {
+        self.execute_locating(terms, op, None)
+    }
+
+    /// The same. A write that has to search for its leased file puts that file's path in `found_at`.
+    #[allow(clippy::manual_async_fn, reason = "its future would hold the operation twice")]
+    pub fn execute_locating<'a>(
+        &self,
+        terms: Terms,
+        op: impl Borrow<Op<'a>>,
+        found_at: Option<&mut String>,
     ) -> impl Future<Output = Result<Answer, Error>> {
         async move {
             if let Some(machine) = self.client.machine() {
@@ -167,14 +177,20 @@ impl Namespace {
             let (op, deadline) = (op.borrow(), now() + terms.timeout);
             let result = match self.sole_partition(*op, terms.number) {
                 _ if routing::may_need_stand_in(*op, || self.client.format()) => {
-                    self.run(self.operation(*op, terms.number, deadline).with_stand_in(), &terms)
-                        .await?
+                    self.run(
+                        self.operation(*op, terms.number, deadline).with_stand_in(),
+                        &terms,
+                        found_at,
+                    )
+                    .await?
                 }
                 Some(partition) => match self.attempt(*op, &terms, partition, deadline).await {
                     Ok(result) if routing::is_outcome(&result) => result,
-                    other => self.follow(other, *op, &terms, partition, deadline).await?,
+                    other => self.follow(other, *op, &terms, partition, deadline, found_at).await?,
                 },
-                None => self.run(self.operation(*op, terms.number, deadline), &terms).await?,
+                None => {
+                    self.run(self.operation(*op, terms.number, deadline), &terms, found_at).await?
+                }
             };
             match api::decode_reply(&result) {
                 Ok(Reply::Ok(answer)) => Ok(answer),
@@ -230,11 +246,12 @@ impl Namespace {
         terms: &Terms,
         partition: PartitionId,
         deadline: Time,
+        found_at: Option<&mut String>,
     ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
         let mut operation =
             self.operation(op, terms.number, deadline).sent_on(Route::One(partition));
         operation.on_outcome(self.routes(), outcome);
-        self.run(operation, terms)
+        self.run(operation, terms, found_at)
     }
 
     /// It is boxed, so that it does not make every operation's future large.
@@ -242,14 +259,16 @@ impl Namespace {
         &self,
         operation: Operation,
         terms: &Terms,
+        found_at: Option<&mut String>,
     ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
-        Box::pin(self.take_steps(operation, terms.is_impatient))
+        Box::pin(self.take_steps(operation, terms.is_impatient, found_at))
     }
 
     async fn take_steps(
         &self,
         mut operation: Operation,
         is_impatient: bool,
+        found_at: Option<&mut String>,
     ) -> Result<Vec<u8>, Failure> {
         let client = if is_impatient { &self.client.clone().impatient() } else { &self.client };
         let deadline = operation.deadline();
@@ -263,7 +282,12 @@ impl Namespace {
                     operation.on_outcome(self.routes(), outcome);
                 }
                 Step::Pause(until) => tokio::time::sleep(until.since(now)).await,
-                Step::Done(outcome) => return outcome,
+                Step::Done(outcome) => {
+                    if let Some((found_at, path)) = found_at.zip(operation.found_at()) {
+                        *found_at = path;
+                    }
+                    return outcome;
+                }
             }
         }
     }

@@ -666,8 +666,10 @@ class LeaseRenewRequest(_message.Message):
     def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., token: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., if_id: _Optional[int] = ..., id: _Optional[int] = ...) -> None: ...
 
 class LeaseRenewResponse(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("path",)
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    path: str
+    def __init__(self, path: _Optional[str] = ...) -> None: ...
 
 class LeaseReleaseRequest(_message.Message):
     __slots__ = ("identity", "path", "token", "if_id", "id")

@@ -28,6 +28,7 @@ pub(super) struct LeaseSearch {
     /// For each volume, the latest departure to it that has been seen. A search of it began after that,
     /// so only a later one calls for another.
     arrivals: BTreeMap<String, Position>,
+    found_at: Option<String>,
 }
 
 impl Operation {
@@ -35,6 +36,11 @@ impl Operation {
     pub fn within(mut self, granted: Granted) -> Operation {
         self.lease_search.granted = granted;
         self
+    }
+
+    /// Where its latest search found the leased file.
+    pub(crate) fn found_at(&self) -> Option<String> {
+        self.lease_search.found_at.clone()
     }
 
     pub(super) fn on_moved(&mut self) {
@@ -105,6 +111,7 @@ impl Operation {
     /// Without a path, the next attempt is one that answers `lease_lost`. A numbered write needs that
     /// answer stored, or a late copy of an earlier attempt could still run.
     fn aim_at(&mut self, path: Option<&str>) {
+        self.lease_search.found_at = path.map(Into::into);
         let (op, options) = decode_command(&self.command).expect("a partition has decoded it");
         // A numbered write keeps its anchor, even if it goes to another volume.
         if self.needs.is_anchored {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use gridlog_client::routing::CallerNumber;
 use gridlog_client::{Error, Failure, Identity, Namespace, Terms};
 use gridlog_metadata::ImportBatch;
-use gridlog_metadata::api::{Answer, Collection, Op, Receipt, Txn};
+use gridlog_metadata::api::{Answer, Collection, MAX_PATH_BYTES, Op, Receipt, Txn};
 use gridlog_protocol::{ClientId, Position};
 use tokio::sync::watch;
 use tonic::{Code, Response, Status};
@@ -27,13 +27,13 @@ type Reply<T> = Result<Response<T>, Status>;
 /// Executes an operation, and takes apart the one kind of answer that it can have.
 macro_rules! answer {
     ($write:ident, $answer:pat => $response:expr) => {
-        match write(&$write, $write.get_ref().identity).await? {
+        match write(&$write, $write.get_ref().identity, None).await? {
             $answer => Ok(Response::new($response)),
             _ => Err(status(Error::Unreadable)),
         }
     };
     ($request:expr, $identity:expr, $op:expr, $answer:pat => $response:expr) => {
-        match execute(&$request, $identity, $op).await.map_err(status)? {
+        match execute(&$request, $identity, $op, None).await.map_err(status)? {
             $answer => Ok(Response::new($response)),
             _ => Err(status(Error::Unreadable)),
         }
@@ -74,17 +74,17 @@ impl Service {
     }
 
     async fn mkdir(&self, request: Request<pb::MkdirRequest>) -> Reply<pb::MkdirResponse> {
-        let (id, version) = made(write(&request, request.get_ref().identity).await?)?;
+        let (id, version) = made(write(&request, request.get_ref().identity, None).await?)?;
         Ok(Response::new(pb::MkdirResponse { id, version }))
     }
 
     async fn create(&self, request: Request<pb::CreateRequest>) -> Reply<pb::CreateResponse> {
-        let (id, version) = made(write(&request, request.get_ref().identity).await?)?;
+        let (id, version) = made(write(&request, request.get_ref().identity, None).await?)?;
         Ok(Response::new(pb::CreateResponse { id, version }))
     }
 
     async fn symlink(&self, request: Request<pb::SymlinkRequest>) -> Reply<pb::SymlinkResponse> {
-        let (id, version) = made(write(&request, request.get_ref().identity).await?)?;
+        let (id, version) = made(write(&request, request.get_ref().identity, None).await?)?;
         Ok(Response::new(pb::SymlinkResponse { id, version }))
     }
 
@@ -97,7 +97,7 @@ impl Service {
     }
 
     async fn rename(&self, request: Request<pb::RenameRequest>) -> Reply<pb::RenameResponse> {
-        let version = match write(&request, request.get_ref().identity).await? {
+        let version = match write(&request, request.get_ref().identity, None).await? {
             Answer::Changed { version } => version,
             // The repeat of a rename that format 3 ran. No entry has this version.
             Answer::Done => 0,
@@ -176,7 +176,7 @@ impl Service {
     async fn stat(&self, request: Request<pb::StatRequest>) -> Reply<pb::StatResponse> {
         let pb::StatRequest { ref path, full } = *request.get_ref();
         let op = if full { Op::StatFull { path } } else { Op::Stat { path } };
-        let attributes = match execute(&request, None, op).await.map_err(status)? {
+        let attributes = match execute(&request, None, op, None).await.map_err(status)? {
             Answer::Stat(attributes) => attributes.into(),
             Answer::FullStat(attributes, details) => (attributes, *details).into(),
             _ => return Err(status(Error::Unreadable)),
@@ -192,7 +192,7 @@ impl Service {
         } else {
             Op::List { path, after, limit }
         };
-        let (entries, more) = match execute(&request, None, op).await.map_err(status)? {
+        let (entries, more) = match execute(&request, None, op, None).await.map_err(status)? {
             Answer::Page { entries, more } => (entries.into_iter().map(Into::into).collect(), more),
             Answer::FullPage { entries, more } => {
                 (entries.into_iter().map(Into::into).collect(), more)
@@ -213,7 +213,14 @@ impl Service {
         &self,
         request: Request<pb::LeaseRenewRequest>,
     ) -> Reply<pb::LeaseRenewResponse> {
-        answer!(request, Answer::Leased { .. } => pb::LeaseRenewResponse {})
+        let (identity, mut path) = (request.get_ref().identity, String::new());
+        let Answer::Leased { .. } = write(&request, identity, Some(&mut path)).await? else {
+            return Err(status(Error::Unreadable));
+        };
+        if path.len() > MAX_PATH_BYTES {
+            path.clear();
+        }
+        Ok(Response::new(pb::LeaseRenewResponse { path }))
     }
 
     async fn lease_release(
@@ -254,10 +261,11 @@ impl Service {
 async fn write<T: Write>(
     request: &Request<T>,
     identity: Option<pb::Identity>,
+    found_at: Option<&mut String>,
 ) -> Result<Answer, Status> {
     let encoded = request.get_ref().encoded();
     let op = request.get_ref().op(&encoded).ok_or_else(|| status(Failure::Invalid))?;
-    execute(request, identity, op).await.map_err(status)
+    execute(request, identity, op, found_at).await.map_err(status)
 }
 
 /// A field whose zero destroys something has no default.
@@ -291,6 +299,7 @@ fn execute<T>(
     request: &Request<T>,
     identity: Option<pb::Identity>,
     op: Op<'_>,
+    found_at: Option<&mut String>,
 ) -> impl Future<Output = Result<Answer, Error>> {
     let number =
         identity.map(|it| CallerNumber { identity: it.into(), floor: it.floor_in_force() });
@@ -306,7 +315,10 @@ fn execute<T>(
                 timeout = timeout.saturating_sub(began.elapsed());
             }
             let is_impatient = !caller.has_room_to_wait();
-            caller.namespace().execute_on(Terms { timeout, is_impatient, number }, &op).await
+            caller
+                .namespace()
+                .execute_locating(Terms { timeout, is_impatient, number }, &op, found_at)
+                .await
         };
         let outcome = sending.await;
         if let Some(number) = number.filter(|it| it.identity.is_in_anchored_session()) {
