@@ -132,7 +132,7 @@ func (l *Lease) reach(send func(path string, id *uint64) (foundAt string, _ erro
 			l.file.seenAt = file.path
 		}
 		if l.file.path == file.path && l.file.moves == 0 {
-			l.file.hasStrayed = hasStrayed
+			l.file.hasStrayed = hasStrayed && foundAt == ""
 			if foundAt != "" {
 				l.file.path, l.file.seenAt = foundAt, foundAt
 			}

@@ -29,7 +29,7 @@ type leased struct {
 
 // A leasedFile is what a client knows of the file of one of its leases.
 type leasedFile struct {
-	// path is where the client's own renames would have taken it.
+	// path is where the client's own renames would have taken it since it was last seen.
 	path string
 	// seenAt is where it has certainly been. The service can follow it from there.
 	seenAt string

@@ -3777,8 +3777,8 @@ func (x *LeaseRenewRequest) GetId() uint64 {
 
 type LeaseRenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Where the file was found, if it had to be searched for and that path has at most 4,096 bytes.
-	// Ask there next time. A repeat of the request may leave it empty.
+	// Where the file was found, if it had to be searched for. Follow it from there next time.
+	// A repeat of the request may leave it empty.
 	Path          string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

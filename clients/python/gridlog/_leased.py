@@ -118,7 +118,7 @@ class LeasedFile:
             found_at = answer.path if isinstance(answer, pb.LeaseRenewResponse) else ""
         with self.lock:
             if path == self.path and not self.moves:
-                self.has_strayed = has_strayed
+                self.has_strayed = has_strayed and not found_at
                 if found_at:
                     self.path = self.seen_at = found_at
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use gridlog_client::routing::CallerNumber;
 use gridlog_client::{Error, Failure, Identity, Namespace, Terms};
 use gridlog_metadata::ImportBatch;
-use gridlog_metadata::api::{Answer, Collection, MAX_PATH_BYTES, Op, Receipt, Txn};
+use gridlog_metadata::api::{Answer, Collection, Op, Receipt, Txn};
 use gridlog_protocol::{ClientId, Position};
 use tokio::sync::watch;
 use tonic::{Code, Response, Status};
@@ -217,9 +217,6 @@ impl Service {
         let Answer::Leased { .. } = write(&request, identity, Some(&mut path)).await? else {
             return Err(status(Error::Unreadable));
         };
-        if path.len() > MAX_PATH_BYTES {
-            path.clear();
-        }
         Ok(Response::new(pb::LeaseRenewResponse { path }))
     }
 
