@@ -9,7 +9,6 @@ Python hid 9 broken leases of 12, and Go 6. And a client with 600 such leases pu
 
 **Fix.** A renewal now [says where it found the file](lease-needs-the-volume-that-it-left.md), and the client goes by that path.
 
-**Where it stops.** A lease still counts as below every delete while its path is unknown. That is so through a gateway of 0.2.0, for one renewal whose answer was lost, and while its own client's rename of it is in flight or in doubt.
-If another client breaks it during such a delete, releasing it still reports nothing, though it shows as lost. Ending that needs a delete whose answer names the leases that it ended.
+**Where it stops.** See [unlocated-lease-hides-its-end](unlocated-lease-hides-its-end.md).
 
 **Test.** The fault case of this name.

@@ -4,8 +4,10 @@ Meanwhile the holder's client deletes scratch directories in another volume.
 The holder must be told: leaving Python's `with` block must raise `LeaseLapsed`, and Go's `Release` must fail.
 
 CONTROL: the scratch directories are deleted without `recursive`.
+DEEP=1: the rename takes Python's file to a path of over 4,096 bytes.
 """
 
+import os
 import threading
 
 from harness.case import CONTROL, main, need, shell
@@ -64,10 +66,13 @@ func main() {
 
 def is_untold(holder, other, number):
     queued, running = f"/jobs/queued-{number}", f"/jobs/running-{number}"
-    other.mkdir(queued, parents=True)
-    other.create(f"{queued}/lock")
+    path = f"{queued}/lock"
+    if os.environ.get("DEEP"):
+        path = (queued + ("/" + "d" * 250) * 16 + "/").ljust(4096, "f")
+    other.mkdir(os.path.dirname(path), parents=True)
+    other.create(path)
     try:
-        with holder.lease(f"{queued}/lock", 3) as lease:
+        with holder.lease(path, 3) as lease:
             other.rename(queued, running)
             need(not lease.lost.wait(1.2), "the lease did not follow the rename")
             other.delete(running, recursive=True, break_leases=True)

@@ -1,0 +1,13 @@
+# unlocated-lease-hides-its-end
+
+**Found** while testing the fix of [unrelated-delete-hides-a-broken-lease](unrelated-delete-hides-a-broken-lease.md), of which it is the remainder.
+
+**How it shows.** A lease counts as below every recursive delete of its client while its path is unknown. If another client breaks it during such a delete, it shows as lost, but releasing it reports nothing.
+
+**Cause.** A renewal names a path only after a search. So the path stays unknown through a gateway of 0.2.0, for a path of over 4,096 bytes, and after another client has undone the holder's rename before a renewal.
+It is also unknown for one renewal whose answer was lost, and while the holder's own rename is in flight or in doubt.
+
+**Options.** The gateway could name the request's own path when there was no search. But a stored answer needs no search either, and that path would then be wrong.
+The client could report every such end as a loss, but would then do so for files that it has deleted itself. A delete whose answer names the leases that it ended would close the gap.
+
+**Open.** `unrelated-delete-hides-a-broken-lease DEEP=1` shows it.
