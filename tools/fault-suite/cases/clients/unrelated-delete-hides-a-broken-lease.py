@@ -4,7 +4,7 @@ Meanwhile the holder's client deletes scratch directories in another volume.
 The holder must be told: leaving Python's `with` block must raise `LeaseLapsed`, and Go's `Release` must fail.
 
 CONTROL: the scratch directories are deleted without `recursive`.
-DEEP=1: the rename takes Python's file to a path of over 4,096 bytes.
+DEEP=1: the rename takes Python's file to a path of over 4,096 bytes, where it is renewed twice.
 """
 
 import os
@@ -15,6 +15,7 @@ from harness.cluster import ONE_OF_EACH, Launched
 from harness.languages import go_program, gridlog
 
 ROUNDS = 6
+DEEP = "DEEP" in os.environ
 GO = """package main
 
 import (
@@ -67,14 +68,14 @@ func main() {
 def is_untold(holder, other, number):
     queued, running = f"/jobs/queued-{number}", f"/jobs/running-{number}"
     path = f"{queued}/lock"
-    if os.environ.get("DEEP"):
+    if DEEP:
         path = (queued + ("/" + "d" * 250) * 16 + "/").ljust(4096, "f")
     other.mkdir(os.path.dirname(path), parents=True)
     other.create(path)
     try:
         with holder.lease(path, 3) as lease:
             other.rename(queued, running)
-            need(not lease.lost.wait(1.2), "the lease did not follow the rename")
+            need(not lease.lost.wait(2.2 if DEEP else 1.2), "the lease did not follow the rename")
             other.delete(running, recursive=True, break_leases=True)
             other.mkdir(running)
             other.create(f"{running}/lock")
