@@ -1,6 +1,6 @@
 # What format 5 and its fixes cost
 
-**A write takes about half a millisecond longer at a moderate load, and the CPU for each operation is within a few percent. The highest rate that holds has [probably fallen](#with-the-fixes-up-to-a72fabe9).**
+**A write takes about half a millisecond longer at a moderate load, and the CPU for each operation is within a few percent. The highest rate that holds has [fallen](#the-highest-rates-at-d1424ed8).**
 The likely cause is that a vote now waits for [a second sync](bugs/damaged-last-commit-passes-for-torn.md). We timed the fixes together, so that is not shown here.
 Slower disks pay more: that page has a lone write going from about 10 to 18 ms with syncs of 5 ms.
 
@@ -54,3 +54,29 @@ The method is the same. At 500 requests a second, each write is nearly alone. No
 | | CPU for each operation, µs | 67.7, 66.8, 66.9 | 68.1, 68.2, 68.1 |
 
 2.4 million is at the edge for both, and the fixes still hold it less often.
+
+## The highest rates at `d1424ed8`
+
+These are the searches of [the manual](../docs/performance.md#method). The builds alternated, 0.2.0 first. No reported trial had a refusal or a wrong answer.
+The cores waited for their host for 20, 220 and 26 s in the runs of 0.2.0, and for 71, 83 and 93 s in the others, out of about 8,000 s each.
+Later fixes are not in these figures.
+
+| Load | Figure | 0.2.0 | With the fixes |
+| --- | --- | --- | --- |
+| The mix | Held, k/s | 2400, 1875, 2400 | 2200, 1625, 1406 |
+| | Did not hold, k/s (writes' p99) | 2640 (21.6), 2000 (22.2), 2640 (27.6) | 2400 (22.8), 1750 (34.7), 1500 (27.9) |
+| Production settings | Held, k/s | 1210, 1031, 1210 | 1031, 1100, 1100 |
+| While that volume is spread | Writes' p99, ms | 43.4, 59.5, 38.9 | 42.1, 43.6, 38.7 |
+| | Resident bytes a file | 95.2, 98.4, 93.4 | 97.6, 96.9, 96.9 |
+| Frontends | Held, k/s | 518, 475, 518 | 475, 475, 432 |
+| The log alone | Held, k/s | 5000, 5000, 5000 | 4375, 5000, 4688 |
+| The mix at 500 a second | Write p50, ms | 1.83, 1.61, 1.75 | 1.83, 1.74, 1.95 |
+| 10 million imported files | Resident bytes a file | 73.1, 73.3, 73.7 | 73.4, 73.4, 73.0 |
+| | The store's own count | 73.9, 76.9, 76.9 | 75.0, 76.8, 74.8 |
+| | A restart, s | 2.2, 2.0, 2.6 | 2.5, 2.0, 2.6 |
+
+**By the medians the mix holds 32% less, and the other three loads 6 to 9% less.** A file takes no more memory.
+The mix failed on its p99 at rates that the first run held, and the host was busier in two of the three pairs. So part of that loss may be noise.
+But every comparison on this page has the same sign. We have not traced it, and the second sync is the first suspect.
+
+An upgrade from 0.2.0 under the mix at 10,000 a second, on four cores (`scripts/figures.sh roll 10000 60`), refused nothing and gave no wrong answer. Its replicas agreed.
