@@ -45,7 +45,7 @@ pub use manifest::{Manifest, Uneven};
 pub use nodes::{Placeholder, check_made_for, check_vacant, is_unfinished, restore};
 pub use place::Place;
 pub use restore::{Disputed, Replay, Replayed, check, check_volumes, verify};
-pub use salvage::{Extent, Salvage, Salvaged, salvage};
+pub use salvage::{Extent, Salvage, Salvaged, salvage, salvage_if};
 pub use source::Source;
 pub use take::{Plan, take, take_from};
 

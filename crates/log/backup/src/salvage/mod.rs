@@ -87,6 +87,18 @@ pub async fn salvage(
     place: &Place,
     progress: &ProgressBar,
 ) -> Result<Salvaged, Error> {
+    salvage_if(config, cluster, order, place, progress, async |_| Ok(())).await
+}
+
+/// The same, but the manifest is written only once the copy has passed `check`.
+pub async fn salvage_if(
+    config: &Config,
+    cluster: &ClusterWith<impl Routes>,
+    order: &Salvage<'_>,
+    place: &Place,
+    progress: &ProgressBar,
+    check: impl AsyncFnOnce(&Manifest) -> Result<(), Error>,
+) -> Result<Salvaged, Error> {
     let cluster = &cluster.clone().with_routes(());
     check_machine(config, cluster).await?;
     place.check_empty().await?;
@@ -95,7 +107,7 @@ pub async fn salvage(
     let source = Remote { last_membership: Some(replicas.last.clone()), ..source };
     let (id, began, patience) = (rand::random(), SystemTime::now(), order.patience);
     let plan = Plan { id, began, config, place, patience, progress };
-    salvage_from(&source, &replicas, order, &plan).await
+    salvage_from(&source, &replicas, order, &plan, check).await
 }
 
 /// Copies replicas that have been found. `source` must give their last membership.
@@ -104,6 +116,7 @@ async fn salvage_from(
     replicas: &Replicas,
     order: &Salvage<'_>,
     plan: &Plan<'_>,
+    check: impl AsyncFnOnce(&Manifest) -> Result<(), Error>,
 ) -> Result<Salvaged, Error> {
     let &Replicas { log, ref last, ref found, .. } = replicas;
     let ends = find_ends(replicas, order)?;
@@ -120,6 +133,7 @@ async fn salvage_from(
     }
 
     let manifest = copy(source, plan, (log, last), found, goals, order).await?;
+    check(&manifest).await?;
     let manifest = finish(source, plan.place, manifest).await?;
     let replicas = found.iter().map(|(&node, it)| (last.name_of(node).into(), it.end(last)));
     Ok(Salvaged { manifest, log, replicas: replicas.collect(), ends })

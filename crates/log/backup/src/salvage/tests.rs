@@ -106,7 +106,7 @@ impl Stopped {
         let (config, place, progress) = (&self.config, &Place::in_memory(), &ProgressBar::hidden());
         let plan = Plan { id: 1, began: SystemTime::UNIX_EPOCH, config, place, patience, progress };
         let replicas = Replicas::find(config, self, &order).await?;
-        Ok(salvage_from(self, &replicas, &order, &plan).await?.manifest)
+        Ok(salvage_from(self, &replicas, &order, &plan, async |_| Ok(())).await?.manifest)
     }
 
     async fn back_up_unevenly(&self) -> Result<Manifest, Error> {

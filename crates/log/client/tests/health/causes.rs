@@ -110,3 +110,17 @@ fn a_host_with_data_and_no_zone_is_a_trouble_among_hosts_that_have_one() {
     membership.nodes.get_mut(&unlabelled).unwrap().zone.clear();
     Reports::of(membership).expect(Severity::Warning, &["zone_unclear host replica-0-1"]);
 }
+
+#[test]
+fn a_callers_shorter_list_may_have_a_line_that_the_nodes_lack() {
+    let mut reports = three_replicas();
+    for node in reports.0.nodes.values_mut() {
+        node.status.as_mut().unwrap().process.revoked = RevokedNames { count: 2, hash: 9 };
+    }
+    reports.0.revoked = RevokedNames { count: 2, hash: 9 };
+    reports.expect_all_well();
+    for count in [1, 2] {
+        reports.0.revoked = RevokedNames { count, hash: 1 };
+        reports.expect(Severity::Warning, &["revocation_missing the caller"]);
+    }
+}

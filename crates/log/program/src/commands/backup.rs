@@ -1,10 +1,11 @@
 use std::fs::Permissions;
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use anyhow::Context;
 use gridlog_backup::{
-    Extent, Manifest, Place, Salvage, Salvaged, Uneven, mark_as_original, salvage, take,
+    Extent, Manifest, Place, Salvage, Salvaged, Uneven, mark_as_original, salvage_if, take,
 };
 use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
@@ -104,20 +105,23 @@ async fn from_replicas(
         patience: args.timeout,
         on_waiting: &|name, deed| progress.suspend(|| eprintln!("waiting for {name} to {deed}")),
     };
+    let check = async |manifest: &Manifest| {
+        if manifest.unproven_shards().is_empty() {
+            return Ok(());
+        }
+        let Ok(machine) = machines.find(config.machine) else {
+            eprintln!("warning: only a restore can show that no shard lacks moved data");
+            return Ok(());
+        };
+        let scratch = scratch_folder().map_err(|error| io::Error::other(format!("{error:#}")))?;
+        (machine.check_volumes)(place, manifest, scratch.path(), progress).await
+    };
     let Salvaged { manifest, log, replicas, ends } =
-        salvage(config, cluster, &order, place, progress).await?;
+        salvage_if(config, cluster, &order, place, progress, check).await?;
     say!("copied the replicas of log {log}")?;
     replicas.iter().try_for_each(|(name, end)| say!("{name} ends at slot {end}"))?;
     for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
         say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
-    }
-    if !manifest.unproven_shards().is_empty() {
-        let scratch = scratch_folder()?;
-        let dir = scratch.path();
-        match machines.find(config.machine) {
-            Ok(machine) => (machine.check_volumes)(place, &manifest, dir, progress).await?,
-            Err(_) => eprintln!("warning: only a restore can show that no shard lacks moved data"),
-        }
     }
     Ok(manifest)
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::ensure;
-use gridlog_log_client::admin;
 use gridlog_log_client::admin::health::{
     Health, Severity, StopVerdict, Trouble, some_of, untested_without,
 };
+use gridlog_log_client::{Cluster, admin};
 use gridlog_protocol::membership::{Domain, zone_key};
 use gridlog_protocol::{Membership, NodeId};
 use tokio::time::sleep;
@@ -82,12 +82,34 @@ async fn judge_stop(names: &[String], config: &ConfigPath) -> anyhow::Result<Sto
         let verdict = StopVerdict::of(&survey, &stopped);
         let untested = untested_without(&survey, &stopped, age);
         let Some(untested) = untested.filter(|_| verdict.severity < Severity::Critical) else {
+            if verdict.severity < Severity::Critical
+                && !keeps_a_seed(&cluster, &survey, &stopped).await
+            {
+                let detail = "a client that starts would find no node at the addresses in \
+                              cluster.toml; add other servers to `seeds` in every copy";
+                return Ok(StopVerdict { severity: Severity::Critical, detail: detail.into() });
+            }
             return Ok(verdict);
         };
         ensure!(age < TESTING, "the other nodes' links and disks were not seen to work in time");
         admin::greet(&cluster, &survey.membership, untested.links).await;
         sleep(POLL).await;
     }
+}
+
+/// Whether some address in the caller's file would still lead to the cluster. One that no member has may
+/// be another name for several servers, so it counts if it answers now.
+async fn keeps_a_seed(
+    cluster: &Cluster,
+    survey: &admin::Survey,
+    stopped: &BTreeSet<NodeId>,
+) -> bool {
+    let seeds = &cluster.directory().seeds;
+    let mut staying = survey.up().filter(|(id, it, _)| it.is_trusted() && !stopped.contains(id));
+    let is_unknown = |seed: &&String| survey.nodes.values().all(|it| it.member.address != **seed);
+    let unknown = seeds.iter().filter(is_unknown).cloned().collect();
+    staying.any(|(_, member, _)| seeds.contains(&member.address))
+        || !admin::memberships_at(cluster, unknown).await.is_empty()
 }
 
 /// A name stands for the node that has it, and for all that may fail with such a host or zone.

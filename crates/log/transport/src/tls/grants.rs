@@ -10,7 +10,7 @@ use super::holder::ESCAPED;
 use super::revocation::{add_line, labelled};
 use super::{Grant, Holder, Kind, TlsError, read};
 
-const LABEL: &str = "granted";
+pub(super) const LABEL: &str = "granted";
 /// Stands for all volumes. Names are percent-encoded, so no volume is written like this.
 const ALL: &str = "*";
 

@@ -123,7 +123,10 @@ impl Revoked {
         let (names, mut lists) = (names_in(pem), self.lists());
         let all = BTreeSet::from_iter(names.iter().cloned().chain(Grants::of(pem).lines()));
         let hash = if all.is_empty() { 0 } else { XxHash3_64::oneshot(&codec::encode(&all)) };
-        lists.last_read = RevokedNames { count: all.len() as u32, hash: hash as u32 };
+        // A grant that replaces another must make the list longer, or it would not pass for later.
+        let count =
+            names.len() + labelled(&String::from_utf8_lossy(pem), super::grants::LABEL).count();
+        lists.last_read = RevokedNames { count: count as u32, hash: hash as u32 };
         lists.ever_read.extend(names);
         self.count.store(lists.ever_read.len(), Ordering::Release);
     }

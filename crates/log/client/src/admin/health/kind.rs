@@ -214,8 +214,8 @@ impl Kind {
                  believe any node's key that answers there."
             }
             Kind::RevocationMissing => {
-                "Put every `revoked:` line in one ca.pem, and copy it to all nodes, gateways and \
-                 clients. Until then, a revoked key still works at these nodes."
+                "Put every `revoked:` and `granted:` line in one ca.pem, and copy it to all nodes, \
+                 gateways and clients. Until then, a revoked key still works at these nodes."
             }
         }
     }

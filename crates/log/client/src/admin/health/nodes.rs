@@ -74,9 +74,12 @@ fn silent_divergence(survey: &Survey) -> impl Iterator<Item = Finding> {
 fn missing_revocations(survey: &Survey) -> impl Iterator<Item = Finding> {
     let servers = survey.up().filter(|(_, member, _)| member.is_trusted());
     let latest = servers.map(|(.., status)| status.process.revoked).fold(survey.revoked, Ord::max);
-    let detail = "its ca.pem revokes other names than the longest list does";
+    let detail = "its ca.pem has other revocations or grants than the longest list";
     let differing = survey.up().filter(move |(.., status)| status.process.revoked != latest);
-    differing.map(move |(_, member, _)| Finding::new(Kind::RevocationMissing, &member.name, detail))
+    // A count and a hash cannot show that the longest list has every line of the asker's.
+    let asker = (survey.revoked.count > 0 && survey.revoked != latest).then_some("the caller");
+    let names = differing.map(|(_, member, _)| &*member.name).chain(asker);
+    names.map(move |name| Finding::new(Kind::RevocationMissing, name, detail))
 }
 
 pub fn down(NodeReport { member, status }: &NodeReport) -> Option<Finding> {
