@@ -76,11 +76,24 @@ A review read them, without running them.
 | `dead-shard-fails-a-whole-batch` | It had been given its own cores, after failing 7 runs of 20 with four at once on two busy cores | It shares them again. We did not trace those failures, in which its calls have 3 s |
 | `kv-command-leaves-its-session` | Rightly [changed](bugs/kv-command-leaves-its-session.md), but it would miss an unused session from every command | It also demands fewer than 50 at first |
 | The runner's limit on missed faults | Eight in place of three, so a regression that shows only as a miss has more chances to pass | Kept. A verdict still gets one attempt. `returned-acceptor-is-unseated` had missed three times in a row on a busy machine |
-| Three tests that moved to `lapsing_source.rs` | Their source retains nothing, so the sweep of power cuts skips the default path | **To do** |
-| The planted bug `divergence-is-not-logged` | It also stops the logging of starts, so another test can catch it | **To do** |
-| The judge of histories | A record without a format may follow the rules of format 4 | **To do:** assert that a new cluster records format 5 |
-
-No review has read what we did about these, or the next change.
+| Three tests that moved to `lapsing_source.rs` | Their source retains nothing, so the sweep of power cuts skips the default path | `power_may_fail_during_a_copy_of_retained_files` makes the same sweep with a source that may retain |
+| The planted bug `divergence-is-not-logged` | It also stops the logging of starts, so another test can catch it | It now stops only the logging of a divergence. Five scripts of `flags.rs` fail with it, and the two about starts pass |
+| The judge of histories | A record without a format may follow the rules of format 4 | A trial on a new cluster demands that its last record has the latest format, and judges every record by that format. `gridlog history check` cannot, since its cluster may have been upgraded |
 
 `replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs` failed once: its salvage was refused, since one shard had a write after the other's last slot. We take it that a write of the planner's,
 or a resent one, came between the set-up's wait and its kill. The logs were not kept. The set-up now stops the batchers before it waits, and the test demands what it did.
+
+## What we did about those, and `ff73aacb`
+
+One more review read the first four rows above and that last change, and compared each test with its form in the history. None is laxer than it was.
+
+| Test | Verdict | What it would miss, and what the review changed |
+| --- | --- | --- |
+| `refused-deletes-stall-a-lane` | As strict. The script is the same, and it now has cores of its own | It passed whatever the deletes answered. Its set-up now demands `lease_held` |
+| The seed 91300618 | Stricter, since any violation now fails it | A change to the simulator may take this seed past the fault. Only the direct test is sure to reach it |
+| The transaction that fits no vote | As strict for format 4. The steps and assertions are the same | That refusal in format 5, where this transaction fits |
+| `dead-shard-fails-a-whole-batch` | As strict. The script has never changed. Its calls have the default 10 s: the 3 s above are those of `dead-shard-fails-a-sorted-batch` | Its failures are still untraced. It passed 12 runs of 12, four at once on three cores. Each took about 52 s, so its estimate in `cases.toml` is now 55 and not 10 |
+| `kv-command-leaves-its-session` | Stricter | An unused session from most commands but not all, or from all if the 50 commands take over 13 s |
+| `ff73aacb`, the set-up of two salvages | As strict. No assertion has changed, and neither test is about a write in flight | It narrows the race, and does not end it. A salvage also counts a vote as a write, and replicas repeat votes with no batcher. The set-up now waits a second time, which leaves only a vote that is in flight through both waits |
+
+That review also did the last three rows of the table before this one. Nobody else has read its changes.

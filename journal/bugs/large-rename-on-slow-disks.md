@@ -14,6 +14,9 @@
 
 `564fa52a` then stated it as a limit.
 
-**Cause.** Those runs were not traced.
+**It needs no planner.** With one acceptor, syncs of 1.1 s and the planner paused, such a rename took 31 s in each of three runs of `ff73aacb`, and 29 s with 0.2.0.
+With the planner splitting, it took 30 to 50 s, and 30 to 46 s with 0.2.0.
 
-**Test.** None but that layout, which seldom draws these conditions.
+**Likely cause.** A directory of over 64 KiB is split before it is renamed, and so are the ancestors of both paths. Each step takes trips through the log. We have not traced them, and no fix has been tried.
+
+**Test.** The fault case of this name is expected to fail. Its syncs take 1.5 s, so that it is not at the edge: it showed the bug in 20 runs of 20. Its control, with 40 files, takes 9 s.

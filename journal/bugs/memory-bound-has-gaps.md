@@ -12,6 +12,8 @@ So a drain of many small volumes, or of one that collects, could be accepted and
 **What remains.** A plan that moves only some partitions spreads a reservation evenly over the shard. A snapshot in transit is beside the bound: a plan is refused unless
 both ends have room for it, but overwrites can add copies while it is encoded. A gateway's buffers for HTTP/2 and TLS are bounded only by its number of connections.
 
-**Test.** `a_weighing_leaves_out_only_the_sessions`. What remains has none.
+**Test.** `a_weighing_leaves_out_only_the_sessions`. The fault case of this name is expected to fail. It moves a volume of about 170 MiB under a limit of 300, while one of its two replicas is down.
+The other took 494 to 499 MiB in 20 runs, against a bound of 428, and 220 without the move. The likely cause is that it holds a snapshot for each of two receivers, where the plan counts one.
+With one replica at each end, and overwrites, the bound was passed in one run of three. The gateway's buffers have no test.
 
 **Cost.** One more pass over the partitions at each weighing.

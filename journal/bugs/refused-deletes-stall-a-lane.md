@@ -10,6 +10,6 @@
 
 Leases that have run out, or are elsewhere, must still be passed. A partition alone passes 256 entries, and then asks for a transaction, whose vote is charged 400 ns for each.
 
-**Tests.** The last three tests in `one_tree/leased_subtrees.rs`. They count the work, and replace the fault case of this name, which timed another tenant's writes.
+**Tests.** The last three tests in `one_tree/leased_subtrees.rs`. They count the work. The fault case of this name times another tenant's writes.
 
 **Cost.** A delete into the trash takes two more trips if the home partition has over 256 leases, and the subtree over 256 entries. Ending the leases of a subtree that enters or leaves a trash is not charged.

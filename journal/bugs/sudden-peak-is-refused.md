@@ -11,4 +11,5 @@
 **Tried.** A source with over half a thread of load now gets the whole window of transfers. That has not been measured.
 The planner has only a tenth of a tenant's share during an overload, and raising that has not been tried. See [spreading under load](../spreading-under-load.md#all-of-it-together).
 
-**Test.** None.
+**Test.** None. On one machine, a load that fills one lane and that several can carry depends on the machine's speed and on its other work, so refusals would not show this bug.
+The simulator with finite capacity runs the planner, and is the likeliest place for a test. That has not been tried.

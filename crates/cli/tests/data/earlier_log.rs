@@ -36,6 +36,8 @@ async fn stopped_with_data() -> Site {
     // A late write that only one shard had saved would rightly stop a salvage.
     site.nodes.names_with(Role::Batcher).iter().for_each(|name| site.nodes.kill(name));
     wait_until_saved(&site).await;
+    // So would a repeated vote, which needs no batcher. No replica repeats one that it has applied.
+    wait_until_saved(&site).await;
     site.nodes.kill_all();
     site
 }

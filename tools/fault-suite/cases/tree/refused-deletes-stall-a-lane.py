@@ -36,6 +36,7 @@ def scenario():
             time.sleep(1)
             answers = {it for some in pool.map(delete, clients) for it in some}
             time.sleep(1)
+        need(("not_empty" if CONTROL else "lease_held") in answers, f"the deletes gave {answers}")
         return max(quiet.waits) > 1 or quiet.errors, (
             f"one delete took {one * 1000:.0f} ms; the deletes gave {answers}; the quiet tenant had {quiet}"
         )

@@ -59,8 +59,18 @@ fn a_copy_goes_on_through_many_urgent_checkpoints_and_needs_no_slot_from_its_sou
 
 #[test]
 fn power_may_fail_during_a_copy_that_mixes_checkpoints() {
+    cut_the_power_throughout(copying_without_retention);
+}
+
+#[test]
+fn power_may_fail_during_a_copy_of_retained_files() {
+    cut_the_power_throughout(copying_slowly);
+}
+
+/// Cuts the first replica's power a little later in each run, until its copy ends first.
+fn cut_the_power_throughout(copying: fn() -> Shard) {
     for steps in (0..).step_by(17) {
-        let mut shard = copying_without_retention();
+        let mut shard = copying();
         shard.reseed(steps);
         shard.nodes[0].fs.fail_after(Some(steps));
         let has_ended = (0..60).any(|_| {

@@ -16,7 +16,7 @@ use gridlog_client::Cluster;
 use gridlog_client::admin::{self, Survey};
 use gridlog_cluster::{Config, Layout, LocalCluster};
 use gridlog_protocol::grid::Standing;
-use gridlog_protocol::{AutoSplit, Membership, NodeId};
+use gridlog_protocol::{AutoSplit, LogFormat, Membership, NodeId};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
@@ -170,7 +170,14 @@ impl Rig {
         if self.load.is_idle() {
             return Ok(Summary::default());
         }
-        Ok(judge(&self.load.records())?)
+        // The judge lets a record of no known format follow the laxer rules of format 4.
+        let (format, mut records) = (self.nodes.config().first.format, self.load.records());
+        ensure!(format == LogFormat::LATEST, "a new cluster began in {format:?}");
+        let last = records.last().and_then(|record| record.format);
+        ensure!(last == Some(format), "the load recorded the format {last:?}");
+        // A client's first requests begin before it has learned the format.
+        records.iter_mut().for_each(|record| record.format = Some(format));
+        Ok(judge(&records)?)
     }
 
     /// Leaves the history, and what the nodes last said of themselves, beside their logs.
