@@ -105,18 +105,22 @@ class Changes:
     def __init__(self, watch: Watch):
         self._watch, self._responses = watch, watch._all_responses()
         self._ready: Iterator[pb.Change] = iter(())
+        self._is_closed = False
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> pb.Change:
+        if self._is_closed:
+            raise StopIteration
         while (change := next(self._ready, None)) is None:
             self._ready = self._watch._take(self._next_response())
         return change
 
     def close(self) -> None:
-        """Ends its stream, as dropping it does."""
+        """Ends its stream, as dropping it does. It then gives no more changes."""
         self._responses.close()
+        self._is_closed = True
 
     def _next_response(self) -> pb.WatchResponse:
         while (response := next(self._responses, None)) is None:
@@ -141,11 +145,14 @@ class AsyncChanges:
         self._ready: Iterator[pb.Change] = iter(())
         self._receiving: Future[Iterator[pb.Change]] | None = None
         self._unwanted = threading.Event()
+        self._is_closed = False
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> pb.Change:
+        if self._is_closed:
+            raise StopAsyncIteration
         while (change := next(self._ready, None)) is None:
             self._unwanted.clear()
             receive = self._blocking._receive_changes
@@ -160,6 +167,7 @@ class AsyncChanges:
         return change
 
     async def aclose(self) -> None:
+        self._is_closed = True
         self._thread.submit(self._blocking.close)
 
 

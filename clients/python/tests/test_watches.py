@@ -15,6 +15,7 @@ import gridlog
 from gridlog import errors
 from gridlog._gateways import Gateway
 from gridlog._shared import SharedStream
+from gridlog.watch import AsyncWatch
 
 TWO_SHARDS = ["--shards", "2", "--replicas", "1"]
 
@@ -141,3 +142,21 @@ def test_watches_that_are_slow_to_open_hold_up_no_call_that_has_missed_its_strea
     monkeypatch.setattr(gridlog.Client, "watch", lambda *_, after: may_open.wait())
     monkeypatch.setattr(SharedStream, "add", add_too_late)
     asyncio.run(main())
+
+
+def test_a_closed_iterator_ends_and_its_watch_loses_nothing(files):
+    async def main():
+        changes = aiter(AsyncWatch(watch))
+        assert (await anext(changes)).path == "/acme/b"
+        await changes.aclose()
+        assert await anext(changes, None) is None
+
+    watch = files.watch("/acme")
+    for name in "abc":
+        files.create(f"/acme/{name}")
+    changes = iter(watch)
+    assert next(changes).path == "/acme/a"
+    changes.close()
+    assert next(changes, None) is None
+    asyncio.run(main())
+    assert first_change(watch).path == "/acme/c"
