@@ -42,7 +42,7 @@ class AsyncStream:
             nonlocal end
             page = await cursor.read()
             end = page.end if end is None else end
-            return zip(range(page.first, end), page.records), cursor.position < end
+            return zip(range(page.first, end), page.records), page.first + len(page.records) < end
 
         return AsyncItems(fetch)
 
