@@ -177,7 +177,7 @@ fn a_caller_whose_log_begins_from_another_state_is_refused() {
 fn releases_talk_only_if_they_serve_a_format_in_common() {
     let (greeting, reply) = (Greeting::client(None, None), Reply(Ok(LISTENER)));
     for (oldest, newest, can_talk) in
-        [(3, 3, false), (3, 4, true), (4, 4, true), (5, 6, true), (6, 7, false)]
+        [(3, 3, false), (3, 4, true), (4, 4, true), (5, 6, true), (6, 7, true), (7, 8, false)]
     {
         let formats = Formats { oldest: LogFormat(oldest), newest: LogFormat(newest) };
         let said = |body: Vec<u8>| {
@@ -200,7 +200,7 @@ fn the_greeting_is_that_of_release_0_2() {
     let (head, body) = (&bytes[..10], &bytes[10 + frame::HEADER_BYTES..]);
     let advice = "a release that greets in another way cannot be rolled out beside that one";
     // The last two bytes are the formats that are served.
-    assert_eq!((head, body), (&b"gridlog\0\x07\0"[..], &[0, 0, 0, 1, 0, 4, 5][..]), "{advice}");
+    assert_eq!((head, body), (&b"gridlog\0\x07\0"[..], &[0, 0, 0, 1, 0, 4, 6][..]), "{advice}");
 }
 
 #[test]
