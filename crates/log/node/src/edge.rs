@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use gridlog_protocol::access::Credentials;
+use gridlog_protocol::pulses::Pulses;
 
 use gridlog_protocol::wire::message::{Envelope, Message};
 use gridlog_protocol::wire::trust::Trust;
@@ -14,7 +15,6 @@ use gridlog_transport::tls::{Holder, Introduction, Tls};
 use crate::gauges::Gauges;
 use crate::heartbeats::Heartbeats;
 use crate::introductions::{OwnClients, SidecarsClients};
-use crate::pulses::Pulses;
 
 pub struct Edge {
     pub host: Host,

@@ -27,7 +27,6 @@ mod listening;
 mod monitor;
 mod neighbours;
 mod planning;
-mod pulses;
 mod recent;
 mod resident;
 mod resume;

@@ -54,6 +54,7 @@ pub mod memory;
 pub mod note;
 pub mod placement;
 pub mod price;
+pub mod pulses;
 pub mod readdressing;
 pub mod request_counters;
 pub mod roster;

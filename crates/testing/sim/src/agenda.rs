@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
 use gridlog_protocol::wire::frontend::Admin;
+use gridlog_protocol::wire::message::Envelope;
 use gridlog_protocol::{ConnId, NodeId, Time};
 
 use crate::node::{Ending, Task};
@@ -39,7 +40,8 @@ pub type RunNumber = u32;
 
 #[derive(Debug)]
 pub enum Packet {
-    Message(NodeId, Vec<u8>),
+    /// A message from this node, and the pulse that shares its packet, if one does.
+    Message(NodeId, Vec<u8>, Option<Box<Envelope>>),
     LinkDown(NodeId),
     /// Bytes from a client, or `None` when it hangs up.
     FromClient(ConnId, Option<Vec<u8>>),
@@ -71,6 +73,14 @@ impl Agenda {
     pub fn pop_before(&mut self, end: Time) -> Option<(Time, Event)> {
         self.items.peek().filter(|item| item.rank.0 < end)?;
         self.pop()
+    }
+
+    /// Takes out the events that `is_wanted` picks, in order.
+    pub fn take(&mut self, is_wanted: impl Fn(&Event) -> bool) -> Vec<(Time, Event)> {
+        let items = std::mem::take(&mut self.items).into_sorted_vec().into_iter().rev();
+        let (wanted, rest): (Vec<_>, Vec<_>) = items.partition(|item| is_wanted(&item.event));
+        self.items = rest.into();
+        wanted.into_iter().map(|item| (item.rank.0, item.event)).collect()
     }
 }
 

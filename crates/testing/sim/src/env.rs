@@ -17,7 +17,7 @@ use crate::census::Traffic;
 use crate::connections::Connections;
 use crate::lasting::{Fate, Lasting};
 use crate::network::{Network, Topic};
-use crate::node::{node_at_old_address, old_address};
+use crate::node::{Reverts, node_at_old_address, old_address};
 use crate::oracle::{Oracle, Tree};
 use crate::scenario::Scenario;
 use crate::scripts::Backup;
@@ -58,6 +58,7 @@ pub struct Env {
     answers_of_retired: BTreeMap<(NodeId, Ticket), LogAnswers>,
     /// The nodes that have an old process beside the present one.
     pub replaced: BTreeSet<NodeId>,
+    pub reverts: Reverts,
     pub counts: BTreeMap<&'static str, u64>,
     /// Of every byte sent, and when.
     pub fingerprint: u64,
@@ -89,6 +90,7 @@ impl Env {
             replaced_when_retired: BTreeSet::new(),
             answers_of_retired: BTreeMap::new(),
             replaced: BTreeSet::new(),
+            reverts: Reverts::default(),
             counts: BTreeMap::new(),
             fingerprint: 0,
             traffic: None,
@@ -152,14 +154,27 @@ impl Env {
     }
 
     /// Sends from the process at `address` to every process of the node `to`.
-    pub fn send(&mut self, address: NodeId, to: NodeId, envelope: &Envelope) {
-        self.send_between(address, to, envelope);
+    pub fn send(
+        &mut self,
+        address: NodeId,
+        to: NodeId,
+        envelope: &Envelope,
+        pulse: Option<Envelope>,
+    ) {
+        let pulse = pulse.map(Box::new);
+        self.send_between(address, to, envelope, &pulse);
         if self.replaced.contains(&to) {
-            self.send_between(address, old_address(to), envelope);
+            self.send_between(address, old_address(to), envelope, &pulse);
         }
     }
 
-    fn send_between(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) {
+    fn send_between(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        envelope: &Envelope,
+        pulse: &Option<Box<Envelope>>,
+    ) {
         let sender = node_at_old_address(from).unwrap_or(from);
         let bytes = codec::encode(envelope);
         self.absorb(&bytes);
@@ -186,10 +201,11 @@ impl Env {
             self.trace(format_args!("{from} -x {to} {envelope:?}"));
         }
         if let Some(at) = second {
-            self.agenda.add(at, Event::Arrival(to, Packet::Message(sender, bytes.clone())));
+            self.agenda
+                .add(at, Event::Arrival(to, Packet::Message(sender, bytes.clone(), pulse.clone())));
         }
         if let Some(at) = first {
-            self.agenda.add(at, Event::Arrival(to, Packet::Message(sender, bytes)));
+            self.agenda.add(at, Event::Arrival(to, Packet::Message(sender, bytes, pulse.clone())));
         }
     }
 

@@ -49,7 +49,9 @@ pub use episodes::{
     simulate_overtaken_copy, simulate_overtaken_half_copy, simulate_replacements, simulate_revival,
     simulate_runaway_changes, simulate_transaction_overload, simulate_twice_overtaken_copy,
 };
-pub use faults::{simulate_restore_after_a_word, simulate_word_for_a_replaced_machine};
+pub use faults::{
+    simulate_restore_after_a_word, simulate_revert, simulate_word_for_a_replaced_machine,
+};
 pub use guest::{GuestRequest, simulate_guest};
 pub use healing::{
     simulate_bad_spare, simulate_dwindling_shard, simulate_healing, simulate_large_healing,

@@ -9,9 +9,10 @@ use gridlog_sim::{
     Campaign, Conditions, Simulation, Size, census, current_seed, measure_growth, run_seeds,
     simulate, simulate_bad_spare, simulate_catching_up, simulate_collapse, simulate_healing,
     simulate_large, simulate_large_healing, simulate_large_lasting, simulate_large_outage,
-    simulate_lasting, simulate_outage, simulate_replacements, simulate_rolling_upgrade,
-    simulate_service, simulate_small_disks, simulate_starvation, simulate_starved_leader,
-    simulate_starved_leader_in_overload, simulate_stop, simulate_tree, simulate_upgrade,
+    simulate_lasting, simulate_outage, simulate_replacements, simulate_revert,
+    simulate_rolling_upgrade, simulate_service, simulate_small_disks, simulate_starvation,
+    simulate_starved_leader, simulate_starved_leader_in_overload, simulate_stop, simulate_tree,
+    simulate_upgrade,
 };
 
 #[global_allocator]
@@ -39,6 +40,11 @@ struct Args {
     /// Only replace acceptors whose old processes live on, again and again
     #[arg(long, conflicts_with_all = ["tree", "service"])]
     replacements: bool,
+    /// Only put one running machine back to a snapshot of its memory and disks
+    #[arg(long, conflicts_with_all = [
+        "tree", "service", "replacements", "lasting", "upgrade", "rolling", "healing", "large"
+    ])]
+    reverts: bool,
     /// Leave one bad disk, bad link or cut in place, and require service while it lasts
     #[arg(long, conflicts_with_all = ["tree", "service", "replacements"])]
     lasting: bool,
@@ -120,6 +126,7 @@ impl Args {
             (_, true) if self.starved => (simulate_starvation, "--service --starved "),
             (_, true) => (simulate_service, "--service "),
             _ if self.replacements => (simulate_replacements, "--replacements "),
+            _ if self.reverts => (simulate_revert, "--reverts "),
             _ if self.small_disks => (simulate_small_disks, "--lasting --small-disks "),
             _ if self.lasting && self.large => (simulate_large_lasting, "--lasting --large "),
             _ if self.lasting => (simulate_lasting, "--lasting "),

@@ -156,6 +156,16 @@ fn a_machine_that_is_restored_with_its_memory_after_a_word_breaks_no_promise() {
 }
 
 #[test]
+fn a_running_machine_that_is_reverted_breaks_no_promise_if_its_peers_can_tell() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(gridlog_sim::simulate_revert, 0..120, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    for what in ["reverts_found_out", "reverts_ended_by_a_reboot", "second_values_stored"] {
+        assert!(campaign.reach[what].seeds > 10, "{what}: {campaign}");
+    }
+}
+
+#[test]
 fn a_word_for_a_machine_that_has_been_replaced_breaks_no_promise() {
     for seed in 0..10 {
         gridlog_sim::simulate_word_for_a_replaced_machine(seed).expect("no promise is broken");

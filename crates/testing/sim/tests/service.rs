@@ -89,13 +89,11 @@ fn a_replica_catches_up_without_harm_to_peers_that_are_nearly_full() {
 #[test]
 #[should_panic(expected = "catching-up-delays-recovery")]
 fn service_is_normal_2_s_after_a_replica_is_back_from_a_long_absence() {
-    for seed in 0..20 {
-        if let Err(violation) = simulate_absent_replica(seed, false)
-            && violation.promise == Promise::Recovery
-        {
-            panic!("catching-up-delays-recovery: seed {seed}: {violation}");
-        }
-    }
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_absent_replica, 0..20, threads, |_| {});
+    let is_this_bug = |it: &Failed| it.violation.promise == Promise::Recovery;
+    assert!(campaign.failed.iter().all(is_this_bug), "{campaign}");
+    assert!(campaign.failed.is_empty(), "catching-up-delays-recovery: {campaign}");
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod operator;
 mod replaced_machine;
 mod replacement;
 mod restored_machine;
+mod reverted_machine;
 mod revival;
 mod sharding;
 
@@ -23,6 +24,7 @@ use self::disk::DiskImage;
 pub use self::disk::damage_in_place;
 pub use self::replaced_machine::simulate_word_for_a_replaced_machine;
 pub use self::restored_machine::simulate_restore_after_a_word;
+pub use self::reverted_machine::simulate_revert;
 use self::revival::Past;
 use crate::agenda::{Event, Packet};
 use crate::connections::endpoint;

@@ -4,13 +4,14 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::NodeId;
 use gridlog_protocol::wire::frontend::Admin;
+use gridlog_protocol::{NodeId, Time};
 use rand::seq::SliceRandom;
 
 use super::Nemesis;
 use super::disk::DiskImage;
 use crate::agenda::{Event, Packet};
+use crate::env::Env;
 use crate::episodes::{FEW_CLIENTS, warmed_up};
 use crate::network::{Cut, CutEffect};
 use crate::node::Ending;
@@ -50,10 +51,15 @@ pub fn simulate_restore_after_a_word(seed: u64) -> Result<Run, Violation> {
 
 /// Runs one stage with this acceptor cut off.
 pub(super) fn run_without(acceptor: NodeId, world: &mut World) -> Verdict {
-    let (env, others) = (&mut world.env, Vec::from_iter(world.nodes.keys().copied()));
-    let until = env.now + STAGE;
-    for (from, to) in [(vec![acceptor], others.clone()), (others, vec![acceptor])] {
+    let until = world.env.now + STAGE;
+    isolate(acceptor, until, &mut world.env);
+    world.run_until(until)
+}
+
+/// Cuts one of the first members off from all the others.
+pub(super) fn isolate(node: NodeId, until: Time, env: &mut Env) {
+    let others = Vec::from_iter(env.scenario.first.nodes.keys().copied());
+    for (from, to) in [(vec![node], others.clone()), (others, vec![node])] {
         env.network.cut(Cut { from, to, topic: None, until, effect: CutEffect::Drop }, env.now);
     }
-    world.run_until(until)
 }

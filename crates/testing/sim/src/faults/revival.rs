@@ -146,7 +146,7 @@ fn keep_in_the_past(group: &[NodeId], hearing: &[NodeId], nodes: &Nodes, env: &m
     let times = (0..).map(|step| env.now + PATIENCE / 2 * step).take_while(|&at| at < until);
     for at in times.collect::<Vec<_>>() {
         for &node in hearing {
-            env.agenda.add(at, Event::Arrival(node, Packet::Message(sender, hello.clone())));
+            env.agenda.add(at, Event::Arrival(node, Packet::Message(sender, hello.clone(), None)));
         }
     }
 }

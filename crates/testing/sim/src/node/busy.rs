@@ -89,7 +89,7 @@ impl Process {
         self.set_clocks(env);
         let mut for_nodes = Duration::ZERO;
         while let Some(input) = self.inbox.pop_front_if(|_| for_nodes < ROUND_SHARE) {
-            if let Input::Packet(Packet::Message(_, bytes)) = &input {
+            if let Input::Packet(Packet::Message(_, bytes, _)) = &input {
                 for_nodes += costs.of_messages(1, bytes.len() as u64);
             }
             self.audit_and_take_in(input, disk, env)?;

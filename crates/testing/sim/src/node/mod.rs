@@ -5,6 +5,7 @@ mod disks;
 mod hearing;
 mod process;
 mod replaced;
+mod reverted;
 mod slow;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ pub use self::disks::TINY_SEGMENTS;
 use self::disks::{owner, vote_log_options};
 use self::process::{Exit, Process};
 pub use self::replaced::{node_at_old_address, old_address};
+pub use self::reverted::Reverts;
 use crate::agenda::{Event, Packet, RunNumber};
 use crate::env::{Env, PATIENCE};
 use crate::oracle::{AcceptorAudit, Promise, ReplicaAudit, Verdict, Violation, require};
@@ -200,6 +202,7 @@ impl Node {
             process.end(ending, env);
             self.log_ends.insert(self.run, env.oracle.log.end());
         }
+        env.reverts.on_stopped(self.id);
         if ending == Ending::PowerCut {
             self.disk.fs.crash(&mut env.rng);
         }
@@ -283,7 +286,7 @@ impl Node {
         match packet {
             _ if self.last_ending == Ending::PowerCut => {}
             Packet::FromClient(conn, Some(_)) => env.send_to_client(conn, None),
-            Packet::Message(from, _) if env.rng.random_bool(0.2) => {
+            Packet::Message(from, ..) if env.rng.random_bool(0.2) => {
                 let at = env.soon(PATIENCE / 10);
                 env.agenda.add(at, Event::Arrival(from, Packet::LinkDown(self.id)));
             }
@@ -296,6 +299,7 @@ impl Node {
             Exit::Violation(violation) => return Err(violation),
             Exit::Removed => self.is_retired = true,
             Exit::GivenAShard => env.agenda.add(env.now + PATIENCE, Event::Start(self.id)),
+            Exit::Reverted(peer) => return self.on_told_of_revert(peer, env),
             Exit::Refused(folder) => {
                 env.trace(format_args!("{} refuses its folder {folder}", self.id));
                 env.count("misplaced_files_refused", 1);

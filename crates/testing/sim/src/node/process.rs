@@ -1,6 +1,6 @@
 //! One run of a node: the production host, and a driver for it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use gridlog_metadata::stays_within;
 use gridlog_protocol::access::{Credentials, Gate};
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
-
+use gridlog_protocol::pulses::Pulses;
 use gridlog_protocol::wire::fan_out::FanOut;
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToLeader};
@@ -24,6 +24,7 @@ use rand::Rng;
 use super::busy::Busy;
 use super::disks::{Executor, Votes};
 use super::hearing::Hearing;
+use super::reverted::count_second_values;
 use super::slow::{Reports, Thread};
 use super::{Disk, Ending, REPLICA, Task};
 use crate::agenda::{Event, Packet, RunNumber};
@@ -52,6 +53,8 @@ pub enum Exit {
     Removed,
     #[error("it has been made a replica")]
     GivenAShard,
+    #[error("node {0} has known it at a later time")]
+    Reverted(NodeId),
 }
 
 impl From<io::Error> for Exit {
@@ -74,13 +77,16 @@ pub struct Process {
     /// It was paused within a round, after it had read its clocks and before it read its sockets.
     has_read_clocks: bool,
     pub wall_offset_ms: u64,
-    run: RunNumber,
+    pub(super) run: RunNumber,
     /// Its monotonic clock starts anywhere.
-    clock_offset: Duration,
+    pub(super) clock_offset: Duration,
     pub(super) inbox: VecDeque<Input>,
-    next_poll: Time,
+    pub(super) next_poll: Time,
     pub(super) clients: BTreeSet<ConnId>,
     hearing: Hearing,
+    pub(super) pulses: Pulses,
+    /// What each peer is sent first on a new connection.
+    pub(super) openings: BTreeMap<NodeId, Envelope>,
     pub(super) votes: Option<Votes>,
     pub(super) executor: Option<Executor>,
     pub(super) busy: Busy,
@@ -129,6 +135,8 @@ impl Process {
             next_poll: Time::NEVER,
             clients: BTreeSet::new(),
             hearing: Hearing::default(),
+            pulses: Pulses::default(),
+            openings: BTreeMap::new(),
             votes,
             executor,
             busy: Busy::default(),
@@ -327,7 +335,9 @@ impl Process {
     }
 
     pub(super) fn flush(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
-        disk.audit.on_voter_in(self.host.voter_in(), &mut env.oracle.log)?;
+        if !env.reverts.has(self.me()) {
+            disk.audit.on_voter_in(self.host.voter_in(), &mut env.oracle.log)?;
+        }
         let mut effects = std::mem::take(&mut self.host.cx.effects);
         for effect in effects.drain(..) {
             self.carry_out(effect, disk, env)?;
@@ -342,7 +352,9 @@ impl Process {
         disk: &mut Disk,
         env: &mut Env,
     ) -> Result<(), Exit> {
-        if let Input::Disk(DiskEvent::Synced(ticket)) = input {
+        if let Input::Disk(DiskEvent::Synced(ticket)) = input
+            && !env.reverts.has(self.me())
+        {
             // What the host has said so far is judged by what it knew to be synced then.
             self.flush(disk, env)?;
             disk.audit.on_synced(ticket, &mut env.oracle.log)?;
@@ -357,13 +369,15 @@ impl Process {
         {
             disk.replica_audit.on_event(self.me(), event)?;
         }
-        Ok(self.take_in(input, disk, env)?)
+        self.take_in(input, disk, env)?;
+        self.act_on_pulses()
     }
 
     fn take_in(&mut self, input: Input, disk: &mut Disk, env: &mut Env) -> Result<(), Violation> {
         let me = self.me();
         match input {
-            Input::Packet(Packet::Message(from, bytes)) => {
+            Input::Packet(Packet::Message(from, ..)) if !env.reverts.links(from, me) => {}
+            Input::Packet(Packet::Message(from, bytes, pulse)) => {
                 let envelope: Envelope =
                     codec::decode(&bytes).expect("what was encoded can be decoded");
                 if !env.releases.can_read(me, self.host.cx.formats, &envelope.message) {
@@ -371,6 +385,8 @@ impl Process {
                     return Ok(());
                 }
                 env.trace(format_args!("{from} -> {me} {envelope:?}"));
+                env.reverts.on_message(from, me, &envelope.message, env.now);
+                self.read_pulses(from, &envelope, pulse.as_deref());
                 disk.audit.on_received(&envelope.message, self.host.cx.membership.epoch);
                 self.hearing.on_message(&envelope, &self.host.cx);
                 // A deposed leader may hold a wrong belief for long before anyone asks for it.
@@ -455,19 +471,20 @@ impl Process {
     }
 
     fn carry_out(&mut self, effect: Effect, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {
-        self.hearing.audit(&effect, &self.host.cx, &disk.audit, env)?;
+        match env.reverts.has(self.me()) {
+            true => count_second_values(&effect, env),
+            false => self.audit(&effect, disk, env)?,
+        }
         match effect {
+            Effect::Send(to, _) if !env.reverts.links(self.me(), to) => {}
             Effect::Send(to, mut envelope) => {
                 env.service.iter().for_each(|it| it.tamper_with(&mut envelope.message));
-                self.audit_sent(to, &envelope, disk, env)?;
-                env.send(self.address, to, &envelope);
+                let pulse = self.pulses.on_sent(to, &envelope.message, &self.host.cx);
+                env.send(self.address, to, &envelope, pulse);
             }
             Effect::Answer(conn, payload) => self.answer(conn, &payload, env),
             Effect::Disk(job) => {
                 env.trace(format_args!("{} disk {job:?}", self.me()));
-                if let DiskJob::Write(ticket, records) = &job {
-                    disk.audit.on_write(*ticket, records, &mut env.oracle.log)?;
-                }
                 let jobs = &mut self.votes.as_mut().expect("only an acceptor votes").jobs;
                 jobs.push(job);
                 if jobs.len() == 1 {
@@ -491,6 +508,17 @@ impl Process {
             }
         }
         Ok(())
+    }
+
+    fn audit(&self, effect: &Effect, disk: &mut Disk, env: &mut Env) -> Verdict {
+        self.hearing.audit(effect, &self.host.cx, &disk.audit, env)?;
+        match effect {
+            Effect::Send(to, envelope) => self.audit_sent(*to, envelope, disk, env),
+            Effect::Disk(DiskJob::Write(ticket, records)) => {
+                disk.audit.on_write(*ticket, records, &mut env.oracle.log)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// What is sent to a relay is judged as if its first recipient had been sent its part. What a

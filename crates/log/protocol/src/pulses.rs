@@ -11,9 +11,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_protocol::wire::message::{Envelope, Message};
-use gridlog_protocol::wire::pulse::Pulse;
-use gridlog_protocol::{Context, LogFormat, Member, NodeId, Time};
+use crate::wire::message::{Envelope, Message};
+use crate::wire::pulse::Pulse;
+use crate::{Context, LogFormat, Member, NodeId, Time};
 
 /// A busy link carries one pulse in this time. A pulse follows another message, and needs no packet.
 const PULSE_GAP: Duration = Duration::from_millis(10);
@@ -100,10 +100,8 @@ fn is_server(node: NodeId, cx: &Context) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use gridlog_cluster::Layout;
-    use gridlog_protocol::{Epoch, Membership, Settings};
-
     use super::*;
+    use crate::{Epoch, Membership, Settings, testing};
 
     const EPOCH: Epoch = Epoch(1);
 
@@ -114,8 +112,8 @@ mod tests {
 
     impl Process {
         fn start(index: usize, format: LogFormat, seed: u64) -> Process {
-            let membership =
-                Membership { format, epoch: EPOCH, ..Layout::default().membership().unwrap() };
+            let servers = Membership::clone(&testing::proxies(3).membership);
+            let membership = Membership { format, epoch: EPOCH, ..servers };
             let me = *membership.nodes.keys().nth(index).unwrap();
             let cx = Context::new(me, membership.into(), Settings::default(), seed);
             Process { pulses: Pulses::default(), cx }
@@ -144,13 +142,19 @@ mod tests {
     fn after(round_trips: usize) -> (Process, Process, Vec<Envelope>) {
         let [mut a, mut b] = [0, 1].map(|it| Process::start(it, LogFormat::V5, it as u64));
         a.greet(b.cx.me, EPOCH);
+        let sent = exchange(&mut a, &mut b, round_trips);
+        (a, b, sent)
+    }
+
+    /// Returns all that `b` has sent.
+    fn exchange(a: &mut Process, b: &mut Process, round_trips: usize) -> Vec<Envelope> {
         let mut sent = Vec::new();
         for _ in 0..round_trips {
             b.receive(a.cx.me, &a.send(b.cx.me).unwrap());
             sent.extend(b.send(a.cx.me));
             a.receive(b.cx.me, sent.last().unwrap());
         }
-        (a, b, sent)
+        sent
     }
 
     fn opening_of(peer: &mut Process) -> Envelope {
@@ -165,12 +169,21 @@ mod tests {
         assert_eq!(reverted.pulses.known_later_by, Some(peer.cx.me));
     }
 
+    /// The limit in `docs/guarantees.md`. To such a peer, a revert and a pause are the same.
     #[test]
-    #[should_panic(expected = "running-machine-is-resumed")]
-    fn a_reverted_process_finds_out_from_a_peer_that_has_not_heard_from_it_since_the_snapshot() {
-        let (mut reverted, mut peer, _) = after(5);
-        reverted.receive(peer.cx.me, &opening_of(&mut peer));
-        assert!(reverted.pulses.known_later_by.is_some(), "running-machine-is-resumed");
+    fn only_a_peer_that_has_heard_from_a_process_since_its_snapshot_can_tell_it_of_the_revert() {
+        let history = |round_trips_after_the_cut| {
+            let (mut process, cut_off, _) = after(5);
+            let mut partner = Process::start(2, LogFormat::V5, 2);
+            process.greet(partner.cx.me, EPOCH);
+            exchange(&mut process, &mut partner, 5 + round_trips_after_the_cut);
+            (process, cut_off, partner)
+        };
+        let (mut reverted, (_, mut cut_off, mut partner)) = (history(0).0, history(2));
+        reverted.receive(cut_off.cx.me, &opening_of(&mut cut_off));
+        assert_eq!(reverted.pulses.known_later_by, None);
+        reverted.receive(partner.cx.me, &opening_of(&mut partner));
+        assert_eq!(reverted.pulses.known_later_by, Some(partner.cx.me));
     }
 
     #[test]
