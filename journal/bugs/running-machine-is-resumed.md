@@ -19,7 +19,7 @@ A process that is echoed a count above its own has gone back in time. It drops t
 - A clock is no use here: a step of it can strike all acceptors at once.
 
 **Tests.** The model's case `twin-reverted-3x1q2`, which fails without `EchoEndsRevertedProcess` or `RevertClearsRecord`. It assumes that the first peer knows better, and does not model the counts.
-The unit tests of `node/src/pulses.rs` cover those, and a test of the transport covers the order on a new connection. The fault case `reverted-acceptor-stays-a-voter` plays the peer of a real acceptor. The simulator has its own driver, and sends no pulses.
+The unit tests of `protocol/src/pulses.rs` cover those, and a test of the transport covers the order on a new connection. The fault case `reverted-acceptor-stays-a-voter` plays the peer of a real acceptor. The simulator [reverts whole machines](../simulating-reverts.md).
 
 **Cost.** About 35 bytes behind some messages, and no further packets. Without TLS, a new link takes one more round trip before its first message.
 
@@ -34,7 +34,7 @@ A and C have the same memory, disks and messages in both. They must serve in the
 
 A reverted process is not found out, and can lose writes, for as long as it deals only with:
 
-- Servers that completed fewer than two round trips with it between the snapshot and the revert, or that have been restarted or reverted since. `a_reverted_process_finds_out_from_a_peer_that_has_not_heard_from_it_since_the_snapshot` shows that, and is expected to fail.
+- Servers that completed fewer than two round trips with it between the snapshot and the revert, or that have been restarted or reverted since. `only_a_peer_that_has_heard_from_a_process_since_its_snapshot_can_tell_it_of_the_revert` shows that.
 - Servers that have since heard from another process of that node, since they echo only the latest. If an election admitted that process, the rosters keep the reverted one out.
 - Connections that carried nothing between the snapshot and the revert, and so survive it. The next pulse or new connection ends that.
 

@@ -88,7 +88,7 @@ def cargo(tree, *args):
 
 
 def check(tree, crate, options):
-    """Returns the tests that fail, and how many ordinary, splitting, finite and lasting seeds do."""
+    """Returns the tests that fail, and how many seeds of each of the simulator's worlds do."""
     # The protocol's scripted tests run the real replica role too.
     crates = [crate, "protocol"] if crate == "replica" else [crate]
     packages = [f"--package=gridlog-{name}" for name in crates]
@@ -100,7 +100,8 @@ def check(tree, crate, options):
     splitting = simulate(tree, options.tree_seeds, options, "--tree")
     finite = simulate(tree, options.service_seeds, options, "--service", "--collapse")
     lasting = simulate(tree, options.lasting_seeds, options, "--lasting")
-    return tests, ordinary, splitting, finite, lasting
+    reverts = simulate(tree, options.revert_seeds, options, "--reverts")
+    return tests, ordinary, splitting, finite, lasting, reverts
 
 
 def simulate(tree, seeds, options, *flags):
@@ -156,6 +157,7 @@ def main():
     parser.add_argument("--tree-seeds", type=int, default=600, help="seeds that split a tree")
     parser.add_argument("--service-seeds", type=int, default=200, help="seeds of finite capacity")
     parser.add_argument("--lasting-seeds", type=int, default=96, help="seeds with lasting faults")
+    parser.add_argument("--revert-seeds", type=int, default=120, help="seeds with a revert")
     parser.add_argument("--dry-run", action="store_true", help="only see that each can be planted")
     options = parser.parse_args()
     os.environ["CARGO_BUILD_JOBS"] = str(options.threads)
@@ -175,13 +177,14 @@ def main():
         for name, outcome in trials.items():
             print(f"{name}: {mutants[name]['bug']}")
             try:
-                tests, seeds, tree_seeds, collapses, lasting = outcome.result()
+                tests, seeds, tree_seeds, collapses, lasting, reverts = outcome.result()
                 print(f"    simulator: {seeds} of {options.seeds} seeds fail")
                 print(f"    with a tree: {tree_seeds} of {options.tree_seeds} seeds fail")
                 print(f"    with finite capacity: {collapses} of {options.service_seeds} collapse")
                 print(f"    with lasting faults: {lasting} of {options.lasting_seeds} seeds fail")
+                print(f"    with a reverted machine: {reverts} of {options.revert_seeds} seeds fail")
                 print("".join(f"    {test}\n" for test in tests), end="", flush=True)
-                escaped += [] if tests or seeds or tree_seeds or collapses or lasting else [name]
+                escaped += [] if any(outcome.result()) else [name]
             except Broken as why:
                 print(f"    NOT JUDGED: {why}", flush=True)
                 escaped.append(name)

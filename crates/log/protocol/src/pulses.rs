@@ -172,7 +172,7 @@ mod tests {
     /// The limit in `docs/guarantees.md`. To such a peer, a revert and a pause are the same.
     #[test]
     fn only_a_peer_that_has_heard_from_a_process_since_its_snapshot_can_tell_it_of_the_revert() {
-        let history = |round_trips_after_the_cut| {
+        let history = |round_trips_after_the_cut: usize| {
             let (mut process, cut_off, _) = after(5);
             let mut partner = Process::start(2, LogFormat::V5, 2);
             process.greet(partner.cx.me, EPOCH);
