@@ -9,6 +9,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
   Those that are still open are among the [known issues](../README.md#known-issues). Older entries below may describe a limit that one of these fixes has removed
 - [What the fixes cost](cost-of-the-fixes.md) in speed and availability, and every change of format or protocol
 
+[Prototypes and models](prototypes/README.md) keeps the code of designs that were tried before release 0.4.
+
 **The protocol**
 
 - [A restarted acceptor rejoins through an election](rejoining-by-election.md)
@@ -22,6 +24,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Cut links](cut-links.md): falling back from the short path, and a leader that gives way
 - [Lasting faults](lasting-faults.md): routing by the state of the links behind each peer
 - [Simulating lasting faults](simulating-lasting-faults.md): bad disks and links that stay, and service meanwhile
+- [Simulating a reverted machine](simulating-reverts.md), by running its seed a second time
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Going round slow machines](slow-machines.md): spare proxy leaders paid, and second answers mostly did not
 - [Batches size themselves by who must receive them](fan-in.md)
