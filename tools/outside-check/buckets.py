@@ -6,7 +6,6 @@ import email.utils
 import hashlib
 import os
 import random
-import re
 import shutil
 import threading
 import time
@@ -112,7 +111,7 @@ class Bucket(ThreadingHTTPServer):
 class BucketFaults(Faults):
     def __init__(self, *args):
         super().__init__(*args)
-        self.bucket, self.may_need_generation = None, set()
+        self.bucket = None
 
     def backup_to_bucket(self):
         """One or two commands copy to one prefix. The bucket fails some requests, or all from some moment on, and the leader and the sources may restart."""
@@ -140,8 +139,6 @@ class BucketFaults(Faults):
         is_accepted = cluster.program.run("restore", "--from", place, "--check", env=bucket.env).returncode == 0
         if statuses.count(0) == 2:
             self.trouble(f"two backups to one prefix both succeeded: {said}", "backup")
-        if min(statuses) < 0 or "will need --generation" in "".join(said):
-            self.may_need_generation.add(place)
         if 0 in statuses or is_accepted and min(statuses) < 0:
             self.backups.append((place, t0, t1))
         elif is_accepted:
@@ -149,16 +146,14 @@ class BucketFaults(Faults):
         elif any("could not copy shard" in words for words in said) or not rate and meanwhile in ("nothing", "sources restart"):
             self.trouble(f"no backup succeeded, and the bucket was not the reason: {said}", "backups finish")
 
-    def restore_from_bucket(self, place, folder):
-        """A restore may fail with the bucket, but must succeed once that is sound. It may ask for a generation only if the backup said so, or was killed."""
-        attempt = lambda *flags: restore(self.cluster.program.binary, place, folder, *flags, env=self.bucket.env)
+    def restore_from_bucket(self, place, folder, generation):
+        """A restore may fail with the bucket, but must succeed once that is sound."""
+        attempt = lambda: restore(self.cluster.program.binary, place, folder, generation, env=self.bucket.env)
         with self.bucket.failing(0.03):
             said = attempt()
         if said.returncode != 0:
             shutil.rmtree(folder, ignore_errors=True)
             said = attempt()
-        if place in self.may_need_generation and (used := re.search(r"--generation a number above (\d+)", said.stderr)):
-            said = attempt("--generation", str(int(used[1]) + 1))
         return said
 
     def must_contact_nothing(self, place):

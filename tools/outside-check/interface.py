@@ -25,7 +25,7 @@ FLAGS = {
     "status": "--json",
     "bench": "--workload --files --rate --seconds --connections --seed --json",
     "backup": "--to",
-    "restore": "--from --dir --shards --plain",
+    "restore": "--from --dir --generation --shards --plain",
     "chaos": "--seed --seconds",
     "pipe": "--timeout",
     **dict.fromkeys(["verify", "mkdir", "create", "stat", "ls", "mv", "rm", "lease", "quota"], ""),
@@ -259,8 +259,9 @@ def backups(t):
         t.program.run("watch", "/v", "--count", 0)
         token = t.ask("lease_acquire", "/v/held", ttl_ms=600_000)["token"]
         t.holds(t.program.run("backup", "--to", f"{folder}/copy").returncode == 0, "backup failed")
-        restore = lambda to: subprocess.run([t.program.binary, "restore", "--from", f"{folder}/copy", "--dir", to], capture_output=True)
-        t.holds(restore(f"{folder}/new").returncode == 0 and restore(f"{folder}/new").returncode != 0, "a restore, and one over it")
+        restore = lambda to, generation: subprocess.run(
+            [t.program.binary, "restore", "--from", f"{folder}/copy", "--dir", to, "--generation", generation], capture_output=True)
+        t.holds(restore(f"{folder}/new", "1").returncode == 0 and restore(f"{folder}/new", "2").returncode != 0, "a restore, and one over it")
         up = bring_up(t.program.binary, f"{folder}/new")
         try:
             new = Trial(Program(t.program.binary, f"{folder}/new/cluster.toml"))
@@ -278,7 +279,7 @@ def backups(t):
         data = bytearray(part.read_bytes())
         data[len(data) // 2] ^= 1
         part.write_bytes(data)
-        t.holds(restore(f"{folder}/bad").returncode != 0 and not os.path.exists(f"{folder}/bad"), "a damaged backup was restored")
+        t.holds(restore(f"{folder}/bad", "2").returncode != 0 and not os.path.exists(f"{folder}/bad"), "a damaged backup was restored")
 
 
 def rename_with_progress(t, ends):

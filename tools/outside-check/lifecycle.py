@@ -60,7 +60,7 @@ def resumes_on_its_ports(t, folder):
             said = program.run("settings", "set", "session-ttl", value)
             t.holds((said.returncode == 0) == is_allowed, f"a TTL of {value}: {said}")
         program.run("backup", "--to", folder / "backup")
-    run_plain(t.binary, "restore", "--from", folder / "backup", "--dir", folder / "restored", "--base-port", free_ports(12_001))
+    run_plain(t.binary, "restore", "--from", folder / "backup", "--dir", folder / "restored", "--generation", "1", "--base-port", free_ports(12_001))
     for name in ("first", "first", "restored", "restored"):
         with running(t.binary, folder / name) as program:
             t.holds(ask(program, "stat", path="/v").get("id") == made["id"], f"{name} lost /v")
@@ -80,7 +80,7 @@ def machines_are_named(t, folder):
         said = wrong.run("node", "--name", name, "--data", folder / "kv" / name, timeout=30)
         t.holds(said.returncode != 0 and "kv@" in said.stderr and "metadata@" in said.stderr, f"{name} as another machine: {said}")
         t.holds(contents(folder / "kv" / name) == before, f"another machine changed the folder of {name}")
-    said = run_plain(t.binary, "restore", "--from", folder / "backup", "--dir", folder / "new", "--machine", "metadata")
+    said = run_plain(t.binary, "restore", "--from", folder / "backup", "--dir", folder / "new", "--generation", "1", "--machine", "metadata")
     t.holds(said.returncode != 0 and not (folder / "new").exists(), f"a restore as another machine: {said}")
 
 

@@ -1,6 +1,7 @@
 """Restores one backup again and again, in each way that the documents describe, and judges the IDs that the copies give out."""
 
 import contextlib
+import itertools
 import shutil
 import subprocess
 
@@ -13,13 +14,15 @@ HOST = "127.0.0.1"
 BASE_PORT = 7000
 
 
-def restore(binary, place, folder, *flags, env=None):
-    return subprocess.run([binary, "restore", "--from", place, "--dir", folder, "--shards", "2", *flags], capture_output=True, text=True, env=env)
+def restore(binary, place, folder, generation, env=None):
+    return subprocess.run([binary, "restore", "--from", place, "--dir", folder, "--shards", "2", "--generation", str(generation)],
+                          capture_output=True, text=True, env=env)
 
 
 class Restores:
-    def __init__(self, binary, recorder, place):
+    def __init__(self, binary, recorder, place, last_generation):
         self.binary, self.recorder, self.place = binary, recorder, place
+        self.generations = itertools.count(last_generation + 1)
 
     def gridlog(self, *args):
         return subprocess.run([self.binary, *map(str, args)], capture_output=True, text=True, timeout=120)
@@ -30,7 +33,11 @@ class Restores:
 
     def into_folder(self, way):
         folder = self.place.with_name(f"restored-{way}")
-        self.gridlog("restore", "--from", self.place, "--dir", folder, "--lanes", 1).check_returncode()
+        restore, generation = ("restore", "--from", self.place, "--dir", folder, "--lanes", 1), next(self.generations)
+        for flags in (), ("--generation", generation - 1):
+            if self.gridlog(*restore, *flags).returncode == 0:
+                return self.recorder.note("trouble", what=f"a restore with the flags {flags} was not refused", promise=PROMISE)
+        self.gridlog(*restore, "--generation", generation).check_returncode()
         up = bring_up(self.binary, folder)
         try:
             self.note_new_id(way, folder / "cluster.toml")
@@ -43,7 +50,7 @@ class Restores:
         folder.mkdir()
         (folder / "hosts").write_text(f"{HOST}\n")
         self.gridlog("init", "--hosts", folder / "hosts", "--restore", self.place, "--base-port", BASE_PORT, "--lanes", 1,
-                     "-o", folder / "cluster.toml").check_returncode()
+                     "--generation", next(self.generations), "-o", folder / "cluster.toml").check_returncode()
         return folder / "cluster.toml"
 
     def onto_host(self, way, config, may_refuse, stranger=None):

@@ -194,13 +194,12 @@ def run(options):
     restore = faults.restore_from_bucket if faults.bucket else functools.partial(restores.restore, options.gridlog)
     for generation, (place, t0, t1) in enumerate(faults.backups[-(JUDGED_BACKUPS if layout.is_aimed or layout.old_release else 1):], 1):
         restored = folder / f"{Path(place).name}-restored"
-        # A backup of an earlier release does not say where its generations are recorded.
-        if (said := restore(place, restored, *["--generation", str(generation)] * layout.old_release)).returncode == 0:
+        if (said := restore(place, restored, generation)).returncode == 0:
             read_backup(options.gridlog, recording, restored, t0, t1, is_uneven=place in faults.uneven)
         else:
             recording.recorder.note("trouble", what=f"{place} succeeded, but cannot be restored: {said.stderr}", promise="backup")
     if faults.backups and layout.is_aimed and not faults.bucket:
-        restores.Restores(options.gridlog, recording.recorder, faults.backups[-1][0]).try_every_way()
+        restores.Restores(options.gridlog, recording.recorder, faults.backups[-1][0], generation).try_every_way()
 
 
 def start_importing(recording, gateway):

@@ -25,7 +25,7 @@ def new_cluster() -> Launched:
 
 
 def restored_cluster() -> Launched:
-    site.run("restore", "--from", BACKUP, "--dir", site.path("restored"), "--base-port", site.ports())
+    site.restore(BACKUP, "restored")
     return Launched(name="restored")
 
 

@@ -70,6 +70,11 @@ class Site(Programs):
 
     last_port = 11000
 
+    def restore(self, backup, name, *flags, generation=1):
+        """Makes the cluster `name` from a backup, on ports of its own, and returns the command's output."""
+        into = ["--dir", self.path(name), "--base-port", self.ports()]
+        return self.run("restore", "--from", backup, "--generation", generation, *into, *flags)
+
     def ports(self):
         """The first of a range of ports that this case has not used."""
         self.last_port += 200

@@ -77,7 +77,9 @@ fn output_that_fails_leaves_no_command_half_done_and_stops_no_gateway() {
     shell.command("init --hosts hosts --tls").stdout(full()).stderr(full()).status().unwrap();
     assert!(shell.path("certs/admin.pem").exists());
     shell.run("backup --to monday");
-    for line in ["restore --from monday --dir again", "shard rebalance", "watch / --count 0"] {
+    for line in
+        ["restore --from monday --dir again --generation 1", "shard rebalance", "watch / --count 0"]
+    {
         assert!(shell.command(line).stderr(full()).output().unwrap().status.success(), "{line}");
     }
 

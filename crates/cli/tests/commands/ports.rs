@@ -55,7 +55,9 @@ fn up_resumes_a_cluster_that_was_made_or_restored_with_a_base_port() {
     shell.run("backup --to copy");
     shell.end_up(Signal::TERM);
 
-    shell.run(&format!("restore --from copy --dir new --plain --base-port {boundary}"));
+    shell.run(&format!(
+        "restore --from copy --dir new --plain --base-port {boundary} --generation 1"
+    ));
     resume(&mut shell, "new");
 }
 

@@ -96,7 +96,7 @@ fn lowering_the_session_ttl_spares_open_sessions_and_a_restore_keeps_it() {
     shell.run("backup --to backup");
     assert!(shell.end_up(Signal::TERM));
     fs::remove_dir_all(shell.path("gridlog-data")).unwrap();
-    shell.run("restore --from backup --dir gridlog-data");
+    shell.run("restore --from backup --dir gridlog-data --generation 1");
     shell.up("");
     assert!(shell.run("status").contains("session-ttl 1s"));
     let mut pipe = shell.pipe("--timeout 60");

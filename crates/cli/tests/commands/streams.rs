@@ -147,7 +147,7 @@ fn a_follower_sees_every_record_through_crashes_and_a_restore_has_them_all() {
 
     shell.run("backup --to copy");
     shell.end_up(Signal::TERM);
-    shell.run("restore --from copy --dir new");
+    shell.run("restore --from copy --dir new --generation 1");
     shell.up("--dir new");
     assert!(shell.run("stream read s --config new/cluster.toml") == all.join("\n"));
     shell.run("stream bench --rate 1000 --seconds 1 --timeout 60 --config new/cluster.toml");

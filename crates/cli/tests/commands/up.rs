@@ -156,7 +156,7 @@ fn data_logs_and_backups_are_for_their_owner_alone() {
         $0 up --plain > ../ready & up=$!; trap 'kill $up; wait' EXIT
         until test -s ../ready; do kill -0 $up; sleep 0.05; done
         $0 mkdir /secret; $0 backup --to new; $0 backup --to ours
-        $0 restore --from new --dir restored";
+        $0 restore --from new --dir restored --generation 1";
     let mut sh = Command::new("sh");
     sh.args(["-ec", script, env!("CARGO_BIN_EXE_gridlog")]).env_remove("GRIDLOG_CONFIG");
     assert!(sh.current_dir(shell.path("")).status().unwrap().success());

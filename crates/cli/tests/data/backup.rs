@@ -51,12 +51,14 @@ async fn a_backup_under_load_is_of_one_moment_and_restores_to_any_number_of_shar
     writers.stop().await;
     old.nodes.kill_all();
 
-    let new = Site::restored(old.command("restore --from early"), "--plain").await;
+    let new = Site::restored(old.command("restore --from early --generation 1"), "--plain").await;
     check_is_a_moment(&new.files, early).await;
     drop(new);
-    let new =
-        Site::restored(old.command("restore --from late"), "--shards 3 --replicas 2 --lanes 1")
-            .await;
+    let new = Site::restored(
+        old.command("restore --from late --generation 2"),
+        "--shards 3 --replicas 2 --lanes 1",
+    )
+    .await;
     assert_ne!(new.nodes.config().cluster, old.nodes.config().cluster);
     check_is_a_moment(&new.files, late).await;
     assert_eq!(new.files.quota_get("/bulk").await.unwrap().used_names, BULK_FILES);
@@ -86,7 +88,7 @@ async fn a_backup_to_a_bucket_outlives_the_replica_that_it_reads_and_the_leader(
     let restore = || bucket.reach(old.command("restore --from s3://vault/monday"));
     let stranger = restore().arg("--check").env("AWS_SECRET_ACCESS_KEY", "guess").output().unwrap();
     assert!(String::from_utf8_lossy(&stranger.stderr).contains("cannot use s3://vault/monday"));
-    let new = Site::restored(restore(), "--shards 2 --replicas 1 --lanes 1").await;
+    let new = Site::restored(restore(), "--shards 2 --replicas 1 --lanes 1 --generation 1").await;
     check_is_a_moment(&new.files, steps).await;
     assert_eq!(new.files.quota_get("/bulk").await.unwrap().used_names, BULK_FILES);
 }
@@ -111,7 +113,7 @@ async fn a_restored_cluster_repeats_no_id_or_token_and_its_leases_run_on() {
     old.run("backup --to copy");
     let unsaved = old.files.lease_acquire("/acme/free", LONG).await.unwrap();
 
-    let new = Site::restored(old.command("restore --from copy"), "--plain").await;
+    let new = Site::restored(old.command("restore --from copy --generation 1"), "--plain").await;
     assert!(left(&new).await <= left_before, "log time has gone back");
     assert_eq!(new.files.delete("/acme/held").await, Err(api::Error::LeaseHeld.into()));
     assert_eq!(new.files.stat("/acme/lapsed").await.unwrap().lease, None);
@@ -134,7 +136,8 @@ async fn a_restored_node_that_loses_its_disk_copies_a_peer_or_else_waits() {
     let id = old.files.mkdir("/acme").await.unwrap();
     old.run("backup --to copy");
     let mut new =
-        Site::restored(old.command("restore --from copy"), "--replicas 2 --lanes 1").await;
+        Site::restored(old.command("restore --from copy --generation 1"), "--replicas 2 --lanes 1")
+            .await;
     drop(old);
 
     let wipe = |site: &mut Site, name: &str| {
@@ -171,7 +174,7 @@ async fn hosts_restore_their_own_nodes_and_keep_the_kind_of_machine() {
     let (folder, hosts) = (old.dir.path(), ["127.0.0.1", "127.0.0.2", "127.0.0.3"]);
     fs::write(folder.join("hosts"), hosts.join("\n")).unwrap();
     old.run(
-        "init --hosts hosts --restore copy --shards 2 --replicas 2 --lanes 1 --output new.toml",
+        "init --hosts hosts --restore copy --shards 2 --replicas 2 --lanes 1 --output new.toml --generation 1",
     );
     let (mut config, mut ports) =
         (Config::load(folder.join("new.toml")).unwrap(), Ports::default());
@@ -204,7 +207,7 @@ async fn a_backup_has_the_volumes_that_were_moved_before_it() {
     let steps = writers.steps();
     old.run("backup --to copy");
     writers.stop().await;
-    let new = Site::restored(old.command("restore --from copy"), "--plain").await;
+    let new = Site::restored(old.command("restore --from copy --generation 1"), "--plain").await;
     check_is_a_moment(&new.files, steps).await;
 }
 
@@ -217,7 +220,7 @@ async fn a_restore_with_as_many_shards_keeps_the_balance() {
     old.move_volume("v", 3 - map().await.shard_of(api::partition_of("/v")).0);
     old.run("backup --to copy");
 
-    let new = Site::restored(old.command("restore --from copy"), "--lanes 1").await;
+    let new = Site::restored(old.command("restore --from copy --generation 1"), "--lanes 1").await;
     let (before, after) = (map().await, &new.nodes.config().first.placement.map);
     for shard in [0, 1] {
         assert!(after.held_by(ShardId(shard)) == before.held_by(ShardId(shard + 1)));
@@ -246,7 +249,7 @@ async fn a_restore_with_more_shards_parts_large_volumes_that_would_be_dealt_to_o
     }
     wait_for_checkpoints(&old).await;
     old.run("backup --to copy");
-    old.run("restore --from copy --dir new --shards 2");
+    old.run("restore --from copy --dir new --shards 2 --generation 1");
     let first = Config::load(old.dir.path().join("new/cluster.toml")).unwrap().first;
     let shard_of = |volume: &str| first.placement.shard_of(api::partition_of(volume));
     assert_ne!(shard_of(&volumes[0]), shard_of(&volumes[1]));

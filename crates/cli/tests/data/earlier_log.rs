@@ -96,8 +96,11 @@ async fn replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs() 
     site.run(&format!("backup --from-replicas --log {earlier} --to earlier"));
     site.run("backup --to running");
     site.nodes.kill_all();
-    assert!(check_restores(&site, "earlier").await.files.stat("/new").await.is_err());
-    let running = Site::restored(site.command("restore --from running"), "--plain").await;
+    assert!(
+        check_restores(&site, "earlier --generation 1").await.files.stat("/new").await.is_err()
+    );
+    let running =
+        Site::restored(site.command("restore --from running --generation 2"), "--plain").await;
     running.files.stat("/new").await.unwrap();
     for volume in VOLUMES {
         assert!(running.files.stat(volume).await.is_err(), "{volume} is of the earlier log");
@@ -205,7 +208,7 @@ async fn a_replica_that_stopped_during_a_checkpoint_is_passed_over_or_copied_une
     let backup = "backup --from-replicas --without replica-0-2 --to whole";
     site.refuses(backup, "would lack later writes that replica-0-1 has");
     assert!(!site.run(&format!("{backup} --allow-dropped")).contains("UNEVEN"));
-    let new = Site::restored(site.command("restore --from whole"), "--plain").await;
+    let new = Site::restored(site.command("restore --from whole --generation 2"), "--plain").await;
     new.files.stat("/v").await.unwrap();
 }
 

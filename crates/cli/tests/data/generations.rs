@@ -35,8 +35,9 @@ fn back_up_beside(first: &Site, site: &Site, name: &str) {
     site.run(&format!("backup --to {}", first.dir.path().join(name).display()));
 }
 
-async fn restored(first: &Site, name: &str) -> Site {
-    Site::restored(first.command(&format!("restore --from {name}")), "--plain --lanes 1").await
+async fn restored(first: &Site, name: &str, generation: u8) -> Site {
+    let restore = first.command(&format!("restore --from {name} --generation {generation}"));
+    Site::restored(restore, "--plain --lanes 1").await
 }
 
 pub fn records(site: &Site) -> PathBuf {
@@ -61,15 +62,32 @@ async fn tokens_rise_through_any_order_of_restores() {
     first.run("backup --to monday");
     let mut tokens = vec![new_token(&first).await];
 
-    let second = restored(&first, "monday").await;
+    let second = restored(&first, "monday", 1).await;
     back_up_beside(&first, &second, "tuesday");
     tokens.push(new_token(&second).await);
     drop(second);
     // The same backup again, an older one, one of a restored cluster, and the oldest after that.
-    for name in ["monday", "sunday", "tuesday", "sunday"] {
-        tokens.push(new_token(&restored(&first, name).await).await);
+    for (name, last) in ["monday", "sunday", "tuesday", "sunday"].into_iter().zip(1..) {
+        let again = format!("restore --from {name} --dir new --generation {last}");
+        first.refuses(&again, &format!("generation {last} has been used"));
+        tokens.push(new_token(&restored(&first, name, last + 1).await).await);
     }
     assert!(tokens.is_sorted_by(|earlier, later| earlier < later), "{tokens:?}");
+}
+
+#[tokio::test]
+async fn a_new_cluster_is_made_only_with_a_generation_and_a_check_needs_none() {
+    let site = with_a_file().await;
+    site.run("backup --to copy");
+    site.run("restore --from copy --check");
+    fs::write(site.dir.path().join("hosts"), "127.0.0.1").unwrap();
+    for words in ["restore --from copy --dir new", "init --hosts hosts --restore copy"] {
+        site.refuses(words, "Give --generation a number above 0");
+        site.refuses(&format!("{words} --force"), "divide it by 2^48");
+    }
+    assert!(["new", "cluster.toml"].iter().all(|it| !site.dir.path().join(it).exists()));
+    assert_eq!(generation_of(&site, "first", "--generation 5"), 5);
+    site.refuses("restore --from copy --dir new", "Give --generation a number above 5");
 }
 
 #[tokio::test]
@@ -79,6 +97,8 @@ async fn a_generation_is_used_twice_only_by_force() {
     assert_eq!(generation_of(&site, "rehearsal", "--generation 31 --force"), 31);
     assert_eq!(generation_of(&site, "unsecured", "--generation 29 --no-tls --force"), 29);
     site.refuses("restore --from copy --dir a --generation 29", "generation 29 has been used");
+    site.refuses("restore --from copy --dir a --generation 29 --no-tls --force", "has been used");
+    assert_eq!(generation_of(&site, "unsecured-rehearsal", "--generation 0 --no-tls --force"), 0);
     assert_eq!(generation_of(&site, "a", "--generation 30"), 30);
     site.refuses("restore --from copy --dir b --generation 7", "generation 30 has been used");
     site.refuses("restore --from copy --dir b --generation 32", "from 0 to 31");
@@ -88,21 +108,23 @@ async fn a_generation_is_used_twice_only_by_force() {
     let (parts, aside) =
         (id.filter(|it| it.is_dir()).last().unwrap(), site.dir.path().join("aside"));
     fs::rename(&parts, &aside).unwrap();
-    site.refuses("restore --from copy --dir b", "is missing");
+    site.refuses("restore --from copy --dir b --generation 31", "is missing");
     fs::rename(&aside, &parts).unwrap();
 
-    assert_eq!(generation_of(&site, "b", ""), 31);
+    assert_eq!(generation_of(&site, "b", "--generation 31"), 31);
     site.refuses("restore --from copy --dir c", "the last generation has been used");
     assert_eq!(generation_of(&site, "c", "--generation 31 --force"), 31);
 }
 
 #[tokio::test]
-async fn a_restore_that_cannot_record_its_generation_must_be_given_one() {
+async fn a_restore_that_cannot_record_its_generation_goes_on_and_says_so() {
     let site = with_a_file().await;
     fs::write(records(&site), "a file, in which not even root can make another").unwrap();
     site.run("backup --to copy");
     site.refuses("restore --from copy --dir new", "--generation");
-    assert_eq!(generation_of(&site, "new", "--generation 1"), 1);
+    let said = site.command("restore --from copy --dir new --generation 1").output().unwrap();
+    assert!(said.status.success(), "{said:?}");
+    assert!(String::from_utf8_lossy(&said.stderr).contains("No record of that was made"));
 }
 
 #[tokio::test]
@@ -111,25 +133,25 @@ async fn a_configuration_is_restored_only_once_even_while_none_of_its_nodes_is_u
     site.run("backup --to copy");
     fs::write(site.dir.path().join("hosts"), "127.0.0.1").unwrap();
     let flags = "--hosts hosts --restore copy --plain --lanes 1 --base-port 2000";
-    let init = |name: &str| {
-        site.run(&format!("init {flags} --output {name}"));
+    let init = |name: &str, generation: u8| {
+        site.run(&format!("init {flags} --output {name} --generation {generation}"));
     };
     let restore = |config: &str, data: &str| {
         format!("restore --from copy --config {config} --host 127.0.0.1 --data {data}")
     };
-    init("first.toml");
+    init("first.toml", 1);
     site.run(&restore("first.toml", "lost"));
     site.refuses(&restore("first.toml", "new"), "has been restored before");
     assert!(!site.dir.path().join("new").exists());
 
-    init("second.toml");
+    init("second.toml", 2);
     site.run(&restore("second.toml", "new"));
 }
 
 /// Makes `cluster.toml` for one host, and returns the command that restores that host from `place`.
 fn init_from_copy(site: &Site) -> impl Fn(&str) -> String {
     fs::write(site.dir.path().join("hosts"), "127.0.0.1").unwrap();
-    site.run("init --hosts hosts --restore copy --plain --lanes 1 --base-port 2000");
+    site.run("init --hosts hosts --restore copy --generation 1 --plain --lanes 1 --base-port 2000");
     |place| format!("restore --from {place} --config cluster.toml --host 127.0.0.1 --data disks")
 }
 
@@ -176,7 +198,7 @@ async fn a_configuration_is_not_restored_after_a_later_restore() {
     let site = with_a_file().await;
     site.run("backup --to copy");
     let restore = init_from_copy(&site)("copy");
-    assert_eq!(generation_of(&site, "later", ""), 2);
+    assert_eq!(generation_of(&site, "later", "--generation 2"), 2);
     site.refuses(&restore, "a later restore has taken 2");
     assert!(!site.dir.path().join("disks").exists());
     site.run(&format!("{restore} --unrecorded"));
@@ -213,7 +235,7 @@ async fn records_that_were_copied_or_lost_vouch_for_nothing() {
     site.refuses(&restore_host_from("archive/copy"), "is not where generation 1 was recorded");
 
     // The records are put back from the archive, which lacks this restore.
-    assert_eq!(generation_of(&site, "second", ""), 2);
+    assert_eq!(generation_of(&site, "second", "--generation 2"), 2);
     fs::rename(&records, site.dir.path().join("lost")).unwrap();
     copy(&archive.join(records.file_name().unwrap()), &records);
     site.run("backup --to another");
@@ -252,7 +274,7 @@ async fn records_that_were_put_back_under_the_same_name_vouch_for_nothing() {
         succeed(&mut bucket.reach(site.command(&format!("backup --to {place}"))));
         let archive = work.path().join("archive");
         copy(&records, &archive);
-        succeed(&mut restore("first"));
+        succeed(restore("first").args(["--generation", "1"]));
         put_back(&archive, &records).await;
         crate::site::refuses(&mut restore("second"), "Give --generation");
         succeed(restore("second").args(["--generation", "2"]));
@@ -265,7 +287,7 @@ async fn a_later_backup_does_not_vouch_for_records_that_were_put_back() {
     site.run("backup --to sunday");
     let archive = site.dir.path().join("archive");
     copy(&records(&site), &archive);
-    site.run("restore --from sunday --dir first");
+    site.run("restore --from sunday --dir first --generation 1");
     put_back(&archive, &records(&site)).await;
 
     site.run("backup --to copy");
@@ -278,17 +300,26 @@ async fn a_later_backup_does_not_vouch_for_records_that_were_put_back() {
 }
 
 #[tokio::test]
-async fn restores_that_race_get_a_generation_each() {
+async fn of_restores_that_race_for_a_generation_exactly_one_succeeds() {
     let site = with_a_file().await;
     site.run("backup --to copy");
-    let dirs = ["a", "b", "c", "d"];
-    let restore = |dir| site.command(&format!("restore --from copy --dir {dir}"));
-    let racing = dirs.map(|dir| restore(dir).stdout(Stdio::null()).spawn().unwrap());
-    assert!(racing.map(|mut restore| restore.wait().unwrap()).iter().all(|it| it.success()));
-    let config = |dir| Config::load(site.dir.path().join(dir).join("cluster.toml")).unwrap();
-    let mut generations = dirs.map(|dir| config(dir).generation().0);
-    generations.sort_unstable();
-    assert_eq!(generations, [1, 2, 3, 4]);
+    race(&site, ["a", "b", "c", "d"].map(|dir| ("copy".into(), dir.into())));
+}
+
+/// Restores each place to its folder, all at once and as generation 1. Only one may leave anything.
+pub fn race(site: &Site, restores: [(String, String); 4]) {
+    let racing = restores.map(|(place, dir)| {
+        let mut restore =
+            site.command(&format!("restore --from {place} --dir {dir} --generation 1"));
+        (restore.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap(), dir)
+    });
+    let ended = racing.map(|(restore, dir)| (restore.wait_with_output().unwrap(), dir));
+    assert_eq!(ended.iter().filter(|(it, _)| it.status.success()).count(), 1, "{ended:?}");
+    for (outcome, dir) in ended.iter().filter(|(it, _)| !it.status.success()) {
+        let said = String::from_utf8_lossy(&outcome.stderr);
+        assert!(said.contains("generation 1 has been used"), "{said}");
+        assert!(!site.dir.path().join(dir).exists());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -301,8 +332,11 @@ async fn a_restore_that_fails_uses_up_no_generation_even_if_nothing_may_be_delet
     let monday = fs::read_dir(bucket.folder().join("monday")).unwrap().map(|it| it.unwrap().path());
     monday.filter(|it| it.is_dir()).for_each(|parts| fs::remove_dir_all(parts).unwrap());
 
-    let restore =
-        |day| bucket.reach(site.command(&format!("restore --from s3://vault/{day} --dir new")));
+    let restore = |day| {
+        bucket.reach(
+            site.command(&format!("restore --from s3://vault/{day} --dir new --generation 1")),
+        )
+    };
     crate::site::refuses(&mut restore("monday"), "is missing");
     succeed(&mut restore("sunday"));
     let config = Config::load(site.dir.path().join("new/cluster.toml")).unwrap();
@@ -330,7 +364,10 @@ async fn writes_stop_at_the_end_of_a_generation_and_go_on_after_a_restore() {
     first.run("backup --to young");
     let (dir, end) = (tempfile::tempdir().unwrap(), Generation(1).last_position());
     let folder = dir.path().join("cluster");
-    first.run(&format!("restore --from young --shards 2 --lanes 2 --dir {}", folder.display()));
+    first.run(&format!(
+        "restore --from young --generation 1 --shards 2 --lanes 2 --dir {}",
+        folder.display()
+    ));
     skip_to(&folder, Position(end.0 - 50));
     let old = Site::start(dir, &Layout::default(), |_| {}).await;
 
@@ -358,7 +395,7 @@ async fn writes_stop_at_the_end_of_a_generation_and_go_on_after_a_restore() {
 
     back_up_beside(&first, &old, "aged");
     drop(old);
-    let new = restored(&first, "aged").await;
+    let new = restored(&first, "aged", 2).await;
     assert!(new.files.list("/acme", None).await.unwrap().0.len() > ids.len());
     assert!(new_token(&new).await > end.0);
     expect_gone(&new, "generation_ended").await;

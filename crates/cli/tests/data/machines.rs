@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
-use gridlog_backup::{GenerationChoice, Grounds, Manifest, Place, Reservation};
+use gridlog_backup::{
+    GenerationChoice, Grounds, Manifest, Place, Reservation, latest_known_generation,
+};
 use gridlog_client::{Cluster, Error, Namespace, admin};
 use gridlog_cluster::{CONFIG_FILE, Config, LocalCluster, Process, stock, terminate};
 use gridlog_node::Options;
@@ -106,7 +108,9 @@ async fn restore<S: StateMachine>(root: &Path, config: &mut Config) -> Result<()
     let place = Place::new(root.join("copy").to_str().unwrap()).unwrap();
     let manifest = Manifest::read(&place).await.unwrap();
     config.machine = MachineId::of::<S>();
-    let reservation = Reservation::make(&place, &manifest, GenerationChoice::Next).await.unwrap();
+    let next = latest_known_generation(&place, &manifest).await.next().unwrap();
+    let reservation =
+        Reservation::make(&place, &manifest, GenerationChoice::Unused(next)).await.unwrap();
     manifest.bequeath(config, reservation.generation);
     reservation.record(config.cluster).await.unwrap();
     let members: Vec<_> = config.first.nodes.values().collect();
@@ -157,7 +161,7 @@ async fn serve_and_back_up(root: &Path) {
     for needs_the_machine in [
         "node --name node-0 --data node-0",
         "host --host 127.0.0.1 --data .",
-        "restore --from copy --dir new",
+        "restore --from copy --dir new --generation 1",
         "ls /",
         "kv get key",
         "pipe",

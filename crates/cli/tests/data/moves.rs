@@ -81,7 +81,7 @@ async fn no_backup_is_taken_until_a_move_has_ended() {
     site.run("shard finish");
     wait_until_all_know(&site).await;
     site.run("backup --to copy");
-    let new = Site::restored(site.command("restore --from copy"), "--plain").await;
+    let new = Site::restored(site.command("restore --from copy --generation 1"), "--plain").await;
     assert_eq!(new.files.stat("/v").await.unwrap(), site.files.stat("/v").await.unwrap());
 }
 

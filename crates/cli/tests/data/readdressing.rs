@@ -102,7 +102,7 @@ async fn replicas_give_a_backup_at_new_addresses() {
     site.nodes.names_with(Role::Replica).iter().for_each(|name| site.nodes.start(name).unwrap());
     site.wait_for("the replicas", |survey| (survey.up().count() == 4).then_some(())).await;
     site.run("backup --from-replicas --allow-dropped --to saved");
-    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    let new = Site::restored(site.command("restore --from saved --generation 1"), "--plain").await;
     new.files.stat("/v/kept").await.unwrap();
 }
 

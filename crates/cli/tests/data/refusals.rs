@@ -41,7 +41,10 @@ async fn a_faulty_backup_is_refused_by_name_before_anything_is_written() {
         contents
             .map_or_else(|| fs::remove_file(path(name)), |bad| fs::write(path(name), bad))
             .unwrap();
-        site.refuses("restore --from copy --dir new", &format!("copy/{name} {complaint}"));
+        site.refuses(
+            "restore --from copy --dir new --generation 1",
+            &format!("copy/{name} {complaint}"),
+        );
         site.refuses("restore --from copy --check", complaint);
         assert!(!site.dir.path().join("new").exists());
         fs::write(path(name), sound).unwrap();
@@ -132,17 +135,17 @@ async fn a_restore_keeps_the_latest_layout_and_gives_up_tls_only_by_force() {
     };
     let outline_of = |path| outline(&Config::load(old.dir.path().join(path)).unwrap());
 
-    let new = Site::restored(old.command("restore --from copy"), "--lanes 1").await;
+    let new = Site::restored(old.command("restore --from copy --generation 1"), "--lanes 1").await;
     assert_eq!(outline(new.nodes.config()), (true, 2, 4, 3));
     new.files.stat("/acme").await.unwrap();
 
     old.refuses("restore --from copy --dir open --no-tls", "used TLS");
-    old.run("restore --from copy --dir open --no-tls --force --shards 3");
+    old.run("restore --from copy --dir open --no-tls --force --shards 3 --generation 2");
     assert_eq!(outline_of("open/cluster.toml"), (false, 3, 6, 3));
 
     fs::write(old.dir.path().join("hosts"), "127.0.0.1\n127.0.0.2\n127.0.0.3").unwrap();
     old.refuses("init --hosts hosts --restore copy --no-tls", "used TLS");
-    old.run("init --hosts hosts --restore copy");
+    old.run("init --hosts hosts --restore copy --generation 3");
     assert_eq!(outline_of("cluster.toml"), (true, 2, 4, 3));
 }
 
@@ -171,10 +174,10 @@ async fn a_restore_leaves_alone_a_folder_that_another_is_at_work_in() {
     fs::create_dir_all(&work).unwrap();
     let other_restore = fs::File::open(dir).unwrap();
     other_restore.lock().unwrap();
-    site.refuses("restore --from copy --dir new", "in use by another restore");
+    site.refuses("restore --from copy --dir new --generation 1", "in use by another restore");
     assert!(work.exists());
     other_restore.unlock().unwrap();
-    site.run("restore --from copy --dir new");
+    site.run("restore --from copy --dir new --generation 1");
 }
 
 #[tokio::test]

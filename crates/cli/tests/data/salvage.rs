@@ -70,7 +70,11 @@ async fn a_replica_that_is_loading_is_waited_for() {
     site.nodes.start(AHEAD).unwrap();
     site.wait_for("it to answer", |it| (replicas(it).count() == 2).then_some(())).await;
     site.run(BACKUP);
-    let new = Site::restored(site.command("restore --from saved"), "--replicas 1 --lanes 1").await;
+    let new = Site::restored(
+        site.command("restore --from saved --generation 1"),
+        "--replicas 1 --lanes 1",
+    )
+    .await;
     assert_eq!(new.files.quota_get("/v").await.unwrap().used_names, NAMES);
 }
 
@@ -112,7 +116,11 @@ async fn a_replica_that_was_outvoted_is_copied_only_if_the_operator_trusts_it() 
     let alone = format!("{LENIENT_BACKUP} --without {BEHIND}");
     site.refuses(&alone, "--trust");
     site.run(&format!("{alone} --trust {AHEAD}"));
-    let new = Site::restored(site.command("restore --from saved"), "--replicas 1 --lanes 1").await;
+    let new = Site::restored(
+        site.command("restore --from saved --generation 1"),
+        "--replicas 1 --lanes 1",
+    )
+    .await;
     new.files.stat("/bulk/late").await.unwrap();
 }
 
@@ -146,7 +154,9 @@ async fn a_journal_that_is_damaged_before_its_end_is_copied_only_by_consent() {
         site.refuses(BACKUP, "damaged before its end");
         if place == "bulk" {
             site.run(&format!("{BACKUP} --allow-dropped"));
-            let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+            let new =
+                Site::restored(site.command("restore --from saved --generation 1"), "--plain")
+                    .await;
             new.files.stat("/early").await.unwrap();
         }
     }
@@ -176,7 +186,7 @@ async fn a_shard_that_is_behind_costs_the_others_their_writes_only_by_consent() 
     site.refuses(BACKUP, &format!("would lack later writes that {ahead} has"));
     site.run("backup --from-replicas --allow-dropped --to early");
     site.run(&format!("{BACKUP} --uneven"));
-    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    let new = Site::restored(site.command("restore --from saved --generation 1"), "--plain").await;
     new.files.stat("/v/late").await.unwrap();
 }
 
@@ -313,6 +323,6 @@ async fn an_old_folder_is_not_taken_for_the_replicas_that_have_replaced_it() {
     let members = site.nodes.membership().nodes.values();
     let addresses = Vec::from_iter(members.filter(|it| it.shard.is_some()).map(|it| &*it.address));
     site.run(&format!("{backup} --replicas {}", addresses.join(",")));
-    let new = Site::restored(site.command("restore --from saved"), "--plain").await;
+    let new = Site::restored(site.command("restore --from saved --generation 1"), "--plain").await;
     new.files.stat("/v/late").await.unwrap();
 }

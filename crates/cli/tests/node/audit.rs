@@ -61,7 +61,7 @@ async fn orders_and_backups_are_recorded_by_name_and_outlast_a_restart() {
     site.nodes.start_all().unwrap();
     check(&site);
 
-    site.run("restore --from monday --dir again");
+    site.run("restore --from monday --dir again --generation 1");
     let restored = audit_file::read_tail(&site.dir.path().join("again").join(&members[0].name));
     let [record] = &restored.unwrap()[..] else { panic!("a restore leaves one record") };
     assert!(record.order == "restore" && record.detail.ends_with("monday"), "{record:?}");

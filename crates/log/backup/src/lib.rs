@@ -11,8 +11,8 @@
 //!
 //! To take a backup, `take` runs a copier from `shard` for each shard. They read from a [`Source`]
 //! and write to a [`Place`], and the [`Manifest`] is written last. To restore one, `restore`
-//! verifies and replays it, and `nodes` makes the new data folders. `generations` chooses the
-//! new cluster's positions, `placement` its shards' partitions, and `format_2` and `release_0_1`
+//! verifies and replays it, and `nodes` makes the new data folders. `generations` checks the
+//! new cluster's positions, `placement` deals its shards' partitions, and `format_2` and `release_0_1`
 //! convert earlier formats.
 //! `salvage` takes a backup from replicas whose acceptors are gone.
 
@@ -40,7 +40,9 @@ use std::path::PathBuf;
 use gridlog_log_client::{Failure, admin};
 use gridlog_protocol::{Generation, LogId, MachineMismatch, ShardId, Slot};
 
-pub use generations::{GenerationChoice, Grounds, Reservation, mark_as_original};
+pub use generations::{
+    GenerationChoice, Grounds, Reservation, check_noted, latest_known_generation, link_records,
+};
 pub use manifest::{Manifest, Uneven};
 pub use nodes::{Placeholder, check_made_for, check_vacant, is_unfinished, restore};
 pub use place::Place;
@@ -79,36 +81,36 @@ pub enum Error {
     )]
     OtherBackup(String),
     #[error(
-        "cannot record the new cluster's generation in {place}: {cause}; allow that, or give \
-         --generation a number above {own} and above that of every earlier restore"
+        "cannot record the new cluster's generation in {place}: {cause}; mend that disk, or mount it \
+         read-only"
     )]
-    Unrecorded { place: String, cause: Box<object_store::Error>, own: Generation },
+    Unrecorded { place: String, cause: Box<object_store::Error> },
+    #[error(
+        "a new cluster needs --generation N, so that it repeats no ID or fencing token. Give \
+         --generation a number above {0} and above that of every earlier restore, which this machine \
+         may not know of. Each restored cluster has its own under [restored] in its cluster.toml. If \
+         those files are lost, take the highest ID or token that any store or client has seen, and \
+         divide it by 2^48. If this cluster has never been restored, give 1 (see \"Generations\" in \
+         docs/backup.md)"
+    )]
+    GenerationNeeded(Generation),
     #[error(
         "generation {0} has been used, so IDs and fencing tokens could be given out again; choose \
-         a later one, or accept that with --force"
+         a later one, or accept that with --force (see \"Generations\" in docs/backup.md)"
     )]
     GenerationUsed(Generation),
     #[error(
-        "cannot tell which generations earlier restores have used, since {place} is not known to \
-         have been here all along with this backup. Either may have been copied or moved, or be of an \
-         earlier release. Give --generation a number above {latest} and above that of every \
-         earlier restore (see \"Generations\" in docs/backup.md)"
+        "generation {generation} has been used by a restore on this machine, as {note} shows, so \
+         IDs and fencing tokens could be given out again; choose a later one, or accept that with --force"
     )]
-    RecordsInDoubt { place: String, latest: Generation },
+    GenerationNoted { generation: Generation, note: PathBuf },
     #[error(
-        "cannot tell which generations earlier restores have used. The cluster was also backed up \
-         beside {places}, and those records are gone, have been replaced, or cannot be read from \
-         here. Give --generation a number above {latest} and above that of every earlier restore \
-         (see \"Generations\" in docs/backup.md)"
+        "this machine has no note of generation {0}, since none could be written in $XDG_STATE_HOME or \
+         ~/.local/state. If the records beside the backup are lost or rolled back, nothing will stop a \
+         later restore from repeating it. Write the number down, and give that restore a higher \
+         --generation"
     )]
-    RecordsOutOfReach { places: String, latest: Generation },
-    #[error(
-        "cannot tell which generations earlier restores have used, since the cluster may have \
-         backups in places that this one does not know of. Either half of its replicas were missing \
-         at a backup, or it was restored from one of an early release. Give --generation a number \
-         above {0} and above that of every earlier restore (see \"Generations\" in docs/backup.md)"
-    )]
-    PlacesUnknown(Generation),
+    Unnoted(Generation),
     #[error(
         "this machine has restored another cluster as generation {generation}, as {note} shows, so \
          IDs and fencing tokens could be given out again. The records beside the backup may have \
@@ -120,8 +122,8 @@ pub enum Error {
     Unregistered,
     #[error(
         "this configuration is of generation {own}, and a later restore has taken {latest}, so IDs \
-         and fencing tokens could fall. Make a new configuration with `gridlog init --restore`. If \
-         this is a rehearsal, or the later restore was one, give --unrecorded"
+         and fencing tokens could fall. Make a new configuration with `gridlog init --restore` and a \
+         higher --generation. If this is a rehearsal, or the later restore was one, give --unrecorded"
     )]
     Superseded { own: Generation, latest: Generation },
     #[error(

@@ -210,11 +210,6 @@ impl Manifest {
         self.is_any_state_accepted = true;
     }
 
-    /// Whether the cluster may have backups that neither know of this one nor are known to it.
-    pub fn may_miss_places(&self) -> bool {
-        self.places.is_empty() || self.places.contains(crate::generations::UNKNOWN_PLACES)
-    }
-
     /// The latest membership that is known of the cluster that was copied.
     pub fn membership(&self) -> Membership {
         let first = Arc::unwrap_or_clone(self.config().first);

@@ -61,7 +61,7 @@ pub trait Source {
     ) -> impl Future<Output = Result<Answer, admin::Error>>;
 
     /// Tells the cluster that it has a backup in `place`, and returns the addresses of all its
-    /// records of generations. With none, a restore of that backup must be given a generation.
+    /// records of generations.
     fn register(&self, _: &Place, _: &Manifest) -> impl Future<Output = BTreeSet<String>> {
         async { BTreeSet::new() }
     }

@@ -22,9 +22,8 @@ def scenario():
     del store.objects[next(key for key in store.objects if key.startswith("backups/monday/") and "shard-" in key)]
 
     def restore(day):
-        return site.attempt(
-            "restore", "--from", f"s3://vault/backups/{day}", "--dir", site.path("restored"), env=store.env
-        )
+        into = ["--generation", 1, "--dir", site.path("restored")]
+        return site.attempt("restore", "--from", f"s3://vault/backups/{day}", *into, env=store.env)
 
     for _ in range(0 if CONTROL else 31):
         need(restore("monday").returncode != 0, "a damaged backup was restored")

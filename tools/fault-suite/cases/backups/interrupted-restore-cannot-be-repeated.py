@@ -28,7 +28,7 @@ def scenario():
         cluster.run("backup", "--to", BACKUP)
     with open(site.path("hosts"), "w") as hosts:
         hosts.write("127.0.1.1\n")
-    site.run("init", "--hosts", hosts.name, "--restore", BACKUP, "--output", CONFIG)
+    site.run("init", "--hosts", hosts.name, "--restore", BACKUP, "--generation", 1, "--output", CONFIG)
     records = set(glob.glob(RECORDS))
     disk = WatchedDisk(DISK)
     site.run(*RESTORE, env=disk.env)

@@ -17,7 +17,7 @@ def scenario():
     with Launched(*ONE_OF_EACH, "--machine", "stream", name="original") as cluster:
         cluster.run("stream", "append", "orders", input="old\n" * 50000)
         cluster.run("backup", "--to", backup)
-    site.run("restore", "--from", backup, "--dir", site.path("restored"), "--base-port", site.ports())
+    site.restore(backup, "restored")
     with Launched(name="original" if CONTROL else "restored") as cluster:
         cluster.run("stream", "append", "orders", input="before\n")
         reader = cluster.spawn("stream", "read", "orders", stdout=subprocess.PIPE)

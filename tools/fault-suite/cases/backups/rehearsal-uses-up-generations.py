@@ -16,7 +16,7 @@ def scenario():
         cluster.run("backup", "--to", backup)
     if not CONTROL:
         site.run("restore", "--from", backup, "--dir", site.path("rehearsal"), "--generation", 31, "--force")
-    worked, said = site.outcome("restore", "--from", backup, "--dir", site.path("real"))
+    worked, said = site.outcome("restore", "--from", backup, "--dir", site.path("real"), "--generation", 1)
     return not worked, f"the real restore {'worked' if worked else f'failed: {said}'}"
 
 

@@ -19,7 +19,7 @@ def scenario():
         cluster.run("create", "/v/f")
         cluster.run("backup", "--to", backup)
 
-    with Machines("--restore", backup, hosts=THREE_HOSTS) as cluster:
+    with Machines("--restore", backup, "--generation", "1", hosts=THREE_HOSTS) as cluster:
         for name in cluster.named("acceptor" if CONTROL else "replica"):
             cluster.mount(cluster.folders[name], "-t", "tmpfs", "-o", "size=256m,mode=700", "tmpfs")
         for host in THREE_HOSTS:

@@ -30,7 +30,7 @@ def scenario():
         cluster.run("backup", "--to", backup)
         need(not trouble_without_a_replica(cluster), "the original does not trim without a replica")
     flags = ["--lanes", 1, "--base-port", site.ports(), *(["--copies", 2] if CONTROL else [])]
-    site.run("restore", "--from", backup, "--dir", site.path("restored"), *flags)
+    site.run("restore", "--from", backup, "--generation", 1, "--dir", site.path("restored"), *flags)
     with Launched(name="restored") as cluster:
         trouble = trouble_without_a_replica(cluster)
         return bool(trouble), short(trouble or "the restored cluster trims without a replica")

@@ -17,7 +17,7 @@ def scenario() -> tuple[bool, str]:
         cluster.run("healing", "off")
         cluster.run("healing", "on", *(["--absence", 11] if CONTROL else []))
         cluster.run("backup", "--to", backup)
-    site.run("restore", "--from", backup, "--dir", site.path("restored"), "--base-port", site.ports())
+    site.restore(backup, "restored")
     with Launched(name="restored") as restored:
         said = restored.run("healing")
     return "is on" not in said, short(said)

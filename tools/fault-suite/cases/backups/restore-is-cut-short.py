@@ -21,7 +21,9 @@ ON_A_HOST = os.environ.get("HOST") == "1"
 DISK, CONFIG = site.path("disk"), site.path("cluster.toml")
 BACKUP, NEW = f"{DISK}/backup", f"{DISK}/new"
 HOST = ["--config", CONFIG, "--host", "127.0.1.1", "--data"]
-RESTORE = ["restore", "--from", BACKUP, *(HOST if ON_A_HOST else ["--base-port", site.ports(), "--dir"]), NEW]
+FOLDER = ["--generation", 1, "--base-port", site.ports(), "--dir"]
+RESTORE = ["restore", "--from", BACKUP, *(HOST if ON_A_HOST else FOLDER), NEW]
+NOTES = os.environ["XDG_STATE_HOME"] + "/gridlog/generations-*/*"
 START = ["host", *HOST] if ON_A_HOST else ["up", "--dir"]
 # The first is large enough for a checkpoint file of its own.
 FILES = {"/large": 30_000, "/small": 10}
@@ -38,7 +40,7 @@ def make_backup() -> None:
     if ON_A_HOST:
         with open(site.path("hosts"), "w") as hosts:
             hosts.write("127.0.1.1\n")
-        site.run("init", "--hosts", hosts.name, "--restore", BACKUP, "--output", CONFIG)
+        site.run("init", "--hosts", hosts.name, "--restore", BACKUP, "--generation", 1, "--output", CONFIG)
 
 
 def has_all_data(image: Image) -> bool:
@@ -69,7 +71,8 @@ def starts_in_part(image: Image, whole: Image) -> bool:
 
 def scenario() -> tuple[bool, str]:
     make_backup()
-    records = glob.glob(f"{DISK}/generations-*/*")
+    traces = lambda: {*glob.glob(f"{DISK}/generations-*/*"), *glob.glob(NOTES)}
+    records = traces()
     disk = WatchedDisk(DISK)
     site.run(*RESTORE, env=disk.env)
     live, synced = disk.live(), disk.image()
@@ -89,7 +92,7 @@ def scenario() -> tuple[bool, str]:
 
     for number in range(1, disk.syncs + 1):
         shutil.rmtree(NEW, ignore_errors=True)
-        for record in set(glob.glob(f"{DISK}/generations-*/*")) - set(records):
+        for record in traces() - records:
             os.remove(record)
         with contextlib.closing(WatchedDisk(DISK, like=disk, failing=number)) as bad:
             done = site.attempt(*RESTORE, env=bad.env)

@@ -25,7 +25,7 @@ def scenario():
             cluster.run("member", "add", "unbatcher")
         before = unbatchers(cluster)
         cluster.run("backup", "--to", backup)
-    site.run("restore", "--from", backup, "--dir", site.path("restored"), "--base-port", site.ports())
+    site.restore(backup, "restored")
     with Launched(name="restored") as cluster:
         after = unbatchers(cluster)
         os.kill(cluster.pid(after[-1]), signal.SIGKILL)

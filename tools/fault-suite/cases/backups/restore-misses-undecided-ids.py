@@ -37,7 +37,7 @@ def scenario():
         stop.set()
         for writer in writers:
             writer.join()
-    said = site.run("restore", "--from", backup, "--dir", site.path("restored"), "--base-port", site.ports())
+    said = site.restore(backup, "restored")
     ranges = [range(int(first), int(last) + 1) for first, last in re.findall(r"any (?:ID )?from (\d+) to (\d+)", said)]
     alive = set()
     with Launched(name="restored") as cluster:

@@ -43,9 +43,7 @@ def scenario():
     old.run("backup", "--to", site.path("backup"))
     old.down()
 
-    site.run(
-        "restore", "--from", site.path("backup"), "--dir", site.path("new"), "--lanes", "1", "--base-port", site.ports()
-    )
+    site.restore(site.path("backup"), "new", "--lanes", "1")
     tune(site.path("new", "cluster.toml"), memory_limit_mib=40)
     new = Launched(name="new")
     after = sizes(new)

@@ -18,7 +18,7 @@ FILES = 50_000
 
 def names_in(backup):
     name = f"from-{backup}"
-    site.run("restore", "--from", site.path("backups", backup), "--dir", site.path(name), "--base-port", site.ports())
+    site.restore(site.path("backups", backup), name)
     with Launched(name=name) as restored:
         return restored.ask("quota_get", path="/acme").get("used_names", 0)
 

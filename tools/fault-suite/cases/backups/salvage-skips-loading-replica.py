@@ -55,7 +55,7 @@ def scenario():
         need(not CONTROL, short(done.stderr))
         return False, "the backup refused: " + short(done.stderr)
 
-    site.run("restore", "--from", site.path("backups", "last"), "--dir", site.path("new"), "--base-port", site.ports())
+    site.restore(site.path("backups", "last"), "new")
     restored = Launched(name="new").ask("quota_get", path="/acme").get("used_names", 0)
     if restored < acknowledged:
         said = short(done.stdout + done.stderr).replace(site.root, "")

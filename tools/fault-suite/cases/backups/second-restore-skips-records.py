@@ -12,8 +12,8 @@ from harness.cluster import ONE_OF_EACH, Launched
 from harness.programs import site
 
 
-def restored(day, name):
-    site.run("restore", "--from", site.path("backups", day), "--dir", site.path(name), "--base-port", site.ports())
+def restored(day, name, generation):
+    site.restore(site.path("backups", day), name, generation=generation)
     return Launched(name=name)
 
 
@@ -22,10 +22,10 @@ def scenario():
         for day in "sunday", "monday":
             cluster.run("stream", "append", "orders", input=f"{day}\n")
             cluster.run("backup", "--to", site.path("backups", day))
-    with restored("sunday", "first") as cluster:
+    with restored("sunday", "first", 1) as cluster:
         cluster.run("stream", "append", "orders", input="tuesday\n")
         seen = cluster.run("stream", "read", "orders").splitlines()
-    with restored("sunday" if CONTROL else "monday", "second") as cluster:
+    with restored("sunday" if CONTROL else "monday", "second", 2) as cluster:
         cluster.run("stream", "append", "orders", input="wednesday\n")
         said = cluster.outcome("stream", "read", "orders", "--from", int(seen[-1].split()[0]) + 1)[1]
         end = int(need(re.search(r"next position is (\d+).*beyond_end", said), said)[1])

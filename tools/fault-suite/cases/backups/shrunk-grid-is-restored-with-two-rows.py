@@ -26,7 +26,8 @@ def scenario():
             wait_for(60, lambda: "shrunk" in cluster.attempt("health").stdout, "the grid did not shrink")
         cluster.run("backup", "--to", backup)
 
-    with Hosts("--lanes", "1", "--restore", backup, hosts=[f"{host} {zone}" for host, zone in new.items()]) as cluster:
+    restore = ["--restore", backup, "--generation", "1"]
+    with Hosts("--lanes", "1", *restore, hosts=[f"{host} {zone}" for host, zone in new.items()]) as cluster:
         for host in new:
             cluster.run("restore", "--from", backup, "--host", host, "--data", f"{cluster.dir}/{host}")
         cluster.start(*cluster.members)

@@ -21,7 +21,7 @@ def scenario():
             if CONTROL:
                 backups[-1].wait(60)
         if [backup.wait(60) for backup in backups] == [0, 0]:
-            site.run("restore", "--from", place, "--dir", site.path("new"), "--base-port", site.ports())
+            site.restore(place, "new")
             held = Launched(name="new").run("ls", "/").split()
             return True, f"both backups exited 0 in round {round + 1}, and the place restores only {' '.join(held)}"
     return False, "in 30 rounds, at most one backup reported success"

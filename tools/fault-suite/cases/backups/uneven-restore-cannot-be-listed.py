@@ -37,9 +37,7 @@ def scenario():
         old.start(f"replica-{shard}-0")
     time.sleep(3)
     old.run("backup", "--from-replicas", "--uneven", "--to", site.path("backups", "last"))
-    said = site.run(
-        "restore", "--from", site.path("backups", "last"), "--dir", site.path("new"), "--base-port", site.ports()
-    )
+    said = site.restore(site.path("backups", "last"), "new")
     need(CONTROL or "volume acme" in said, "the restore found no disagreement")
     new = Launched(name="new")
     need(

@@ -24,7 +24,8 @@ def scenario():
     signal.signal(signal.SIGIO, lambda *_: opened.append(1))
     slow = open(glob.glob(f"{backup}/*/shard-0/*" if CONTROL else site.path("offsite", "generations-*", "link-*"))[0])
     fcntl.fcntl(slow, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-    restore = site.spawn("restore", "--from", backup, "--dir", site.path("restored"), "--base-port", site.ports())
+    into = ["--dir", site.path("restored"), "--base-port", site.ports()]
+    restore = site.spawn("restore", "--from", backup, "--generation", 1, *into)
     wait_for(20, lambda: opened, "the restore does not read that file")
     end(restore)
     try:

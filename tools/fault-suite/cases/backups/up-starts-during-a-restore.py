@@ -24,7 +24,7 @@ def scenario():
     signal.signal(signal.SIGIO, lambda *_: opened.append(1))
     part = open(glob.glob(f"{backup}/*/shard-0/*")[0])
     fcntl.fcntl(part, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-    restore = site.spawn("restore", "--from", backup, "--dir", folder, "--base-port", site.ports())
+    restore = site.spawn("restore", "--from", backup, "--generation", 1, "--dir", folder, "--base-port", site.ports())
     wait_for(20, lambda: opened, "the restore does not read the backup")
     if CONTROL:
         part.close()

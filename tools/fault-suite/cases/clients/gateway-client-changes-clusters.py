@@ -26,7 +26,7 @@ def scenario():
         cluster.run("backup", "--to", backup)
         files.create("/acme/after-the-backup")
 
-        cluster.run("restore", "--from", backup, "--dir", folder, "--base-port", "8000")
+        cluster.run("restore", "--from", backup, "--generation", 1, "--dir", folder, "--base-port", "8000")
         cluster.spawn("up", "--dir", folder)
         config = cluster.config if CONTROL else f"{folder}/cluster.toml"
         wait_for(

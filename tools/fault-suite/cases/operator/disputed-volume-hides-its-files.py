@@ -40,7 +40,7 @@ def scenario():
         cluster.start(behind, *cluster.named("replica-1"))
         time.sleep(2)
         cluster.run("backup", "--from-replicas", "--uneven", "--without", ",".join(lost), "--to", backup)
-    site.run("restore", "--from", backup, "--dir", site.path("restored"), "--base-port", site.ports())
+    site.restore(backup, "restored")
     with Launched(name="restored") as cluster:
         ask, hidden, absent = cluster.client(), [], []
         for volume in VOLUMES:

@@ -14,7 +14,7 @@ def scenario():
     backup = site.path("backups", "monday")
     with Launched(*SMALL, "--lanes", 1, "--replicas", 4, "--copies", 3) as cluster:
         cluster.run("backup", "--to", backup)
-    site.run("restore", "--from", backup, "--dir", site.path("restored"), *([] if CONTROL else ["--replicas", 5]))
+    site.restore(backup, "restored", *([] if CONTROL else ["--replicas", 5]))
     lines = re.findall(r"(?m)^copies.*", open(site.path("restored", "cluster.toml")).read())
     return lines != ["copies = 3"], f"the restored configuration has {lines}"
 

@@ -36,7 +36,7 @@ def scenario():
         cluster.start(*cluster.named("replica"))
         time.sleep(2)
         cluster.run("backup", "--from-replicas", "--uneven", "--to", backup)
-    site.run("restore", "--from", backup, "--dir", site.path("restored"), "--base-port", site.ports())
+    site.restore(backup, "restored")
     with Launched(name="restored") as cluster:
         client = cluster.client()
         listed = client.must("trash_list", path="/b")["entries"][0]["id"]

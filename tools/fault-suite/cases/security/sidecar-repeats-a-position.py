@@ -58,9 +58,8 @@ def scenario():
     made = [ask("create", path=f"/acme/{name}/of-{name}").get("ok") for name in ["one", "two"]]
     cluster.run("member", "remove", stolen)
     copied = cluster.attempt("backup", "--to", site.path("copy"), "--timeout", "5").returncode == 0
-    restore = site.attempt(
-        "restore", "--from", site.path("copy"), "--dir", site.path("restored"), "--base-port", site.ports()
-    )
+    into = ["--dir", site.path("restored"), "--base-port", site.ports()]
+    restore = site.attempt("restore", "--from", site.path("copy"), "--generation", 1, *into)
     for name in ["one", "two"]:
         cluster.attempt("split", "/acme/" + name, "--at", "m", "--timeout", "3")
     cluster.down()

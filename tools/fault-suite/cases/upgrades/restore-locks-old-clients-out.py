@@ -25,7 +25,7 @@ def scenario() -> tuple[bool, str]:
         cluster.run("upgrade", "finish")
         need(old.outcome("mkdir", "/acme", config=cluster.config)[0], "the old client fails before the restore")
         cluster.run("backup", "--to", site.path("backup"))
-    site.run("restore", "--from", site.path("backup"), "--dir", site.path("restored"), "--base-port", site.ports())
+    site.restore(site.path("backup"), "restored")
     with Launched(name="upgraded" if CONTROL else "restored") as cluster:
         works, said = old.outcome("create", "/acme/file", config=cluster.config)
         return not works, f"the old client said: {said}"

@@ -6,8 +6,7 @@ use futures_util::future::join_all;
 use gridlog_protocol::Generation;
 use tokio::time::timeout;
 
-use super::UNKNOWN_PLACES;
-use super::records::{Listing, OTHER_STORE_TIMEOUT, Records, name_in};
+use super::records::{Listing, OTHER_STORE_TIMEOUT, Records, name_in, unless_unwritable};
 use crate::Error;
 
 /// The folder beside a backup, and those that its manifest and the links lead to.
@@ -26,10 +25,8 @@ impl Group {
         let mut group =
             Group { latest: own.own, own: own.clone(), own_address, others: BTreeMap::new() };
         let mut linked = own.inherited.clone();
-        match own.list().await {
-            Ok(listing) => group.note(&listing, &mut linked),
-            // The links are unknown, so the group must not pass for whole.
-            Err(_) => _ = group.others.insert(own.place.to_string(), None),
+        if let Ok(listing) = own.list().await {
+            group.note(&listing, &mut linked);
         }
         let read = async |address: &str| {
             let other = own.other(address).await?;
@@ -54,22 +51,13 @@ impl Group {
         linked.extend(listing.links.iter().cloned());
     }
 
-    /// Fails if a restore may have been recorded in a folder that could not be read.
-    pub fn check_whole(&self) -> Result<(), Error> {
-        let places = self.names_where(|listing| listing.is_none()).join(" and ");
-        match places.is_empty() {
-            true if self.others.contains_key(UNKNOWN_PLACES) => {
-                Err(Error::PlacesUnknown(self.latest))
-            }
-            true => Ok(()),
-            false => Err(Error::RecordsOutOfReach { places, latest: self.latest }),
-        }
-    }
-
     /// The other folders that are not known to have a record of `generation` or a later one.
     pub fn lacking(&self, generation: Generation) -> Vec<String> {
-        let mut names = self.names_where(|it| it.is_none_or(|it| it.latest < generation));
-        names.retain(|name| *name != self.own.place.to_string());
+        let lacks =
+            |it: &Option<(_, Listing)>| it.as_ref().is_none_or(|it| it.1.latest < generation);
+        let lacking = self.others.iter().filter(|(_, it)| lacks(it));
+        let mut names: Vec<_> = lacking.map(|(address, _)| self.describe(address)).collect();
+        names.dedup();
         names
     }
 
@@ -83,40 +71,24 @@ impl Group {
         }
     }
 
-    fn names_where(&self, holds: impl Fn(Option<&Listing>) -> bool) -> Vec<String> {
-        let chosen = self.others.iter().filter(|(_, it)| holds(it.as_ref().map(|it| &it.1)));
-        let mut names: Vec<_> = chosen.map(|(address, _)| self.describe(address)).collect();
-        names.retain(|name| name != UNKNOWN_PLACES);
-        names.dedup();
-        names
-    }
-
     /// Records `generation` as that of `owner`, in every folder that can be written.
     ///
-    /// All restores write in the same order, so of two that race, the first to write wins. Another
-    /// folder may be read-only if it has a link to this one, since restores from there then look here.
-    /// The operator's choice of a generation does not need that link.
-    pub async fn record(
-        &self,
-        generation: Generation,
-        owner: &str,
-        is_operators_choice: bool,
-    ) -> Result<(), Error> {
+    /// All restores write in the same order, so of two that race, the first to write wins.
+    pub async fn record(&self, generation: Generation, owner: &str) -> Result<(), Error> {
         let name = generation.to_string();
-        let reached = self.others.values().flatten().map(|(other, it)| (other, Some(it)));
-        let mut folders: Vec<_> = reached.chain([(&self.own, None)]).collect();
-        folders.sort_by_key(|(records, _)| records.place.to_string());
+        let reached = self.others.values().flatten().map(|(other, _)| other);
+        let mut folders: Vec<_> = reached.chain([&self.own]).collect();
+        folders.sort_by_key(|records| records.place.to_string());
         let (mut written, mut unwritten) = (Vec::new(), Vec::new());
-        for (records, listing) in folders {
+        for records in folders {
             match records.create(&name, owner).await {
                 Ok(true) => written.push(records),
                 Ok(false) if records.is_one_of(&written, &name, owner).await => {}
                 Ok(false) => return Err(Error::GenerationUsed(generation)),
-                Err(error) => unwritten.push((records, listing, error)),
+                Err(error) => unwritten.push((records, error)),
             }
         }
-        let mut outcome = Ok(());
-        for (records, listing, error) in unwritten {
+        for (records, error) in unwritten {
             if records.is_one_of(&written, &name, owner).await {
                 continue;
             }
@@ -127,13 +99,8 @@ impl Group {
             if latest.as_ref().is_ok_and(|&it| it > generation || it == generation && !is_own) {
                 return Err(Error::GenerationUsed(generation));
             }
-            let looks_here =
-                |it: &Listing| self.own_address.iter().any(|own| it.links.contains(own));
-            if !listing.is_some_and(|it| is_operators_choice || (latest.is_ok() && looks_here(it)))
-            {
-                outcome = Err(error);
-            }
+            unless_unwritable(error)?;
         }
-        outcome
+        Ok(())
     }
 }

@@ -1,27 +1,24 @@
-//! Chooses the [`Generation`] of a restored cluster.
+//! Checks and records the [`Generation`] that the operator gives to a restored cluster.
 //!
-//! A backup knows only its own generation, and other restores may have used later ones since. So
-//! each restore records its generation in a folder beside the backup, which all backups of the same
-//! original cluster share:
+//! A restore never chooses one. A first restore, and a second one after its records were lost or rolled
+//! back, read the same bytes, so no rule could tell them apart. Records can only veto a generation.
+//!
+//! They are kept in a folder beside the backup, which all backups of the same original cluster share:
 //!
 //! ```text
 //! /backups/monday/
 //! /backups/tuesday/
 //! /backups/generations-CLUSTER/anchor    its age tells this folder from a copy
-//! /backups/generations-CLUSTER/complete-HASH    the records at that location lack no restore
-//! /backups/generations-CLUSTER/backup-ID    one object for each backup that was taken here
 //! /backups/generations-CLUSTER/link-HASH    the address of another such folder
 //! /backups/generations-CLUSTER/1    one for each generation that was given out
 //! /backups/generations-CLUSTER/1-NEW_CLUSTER-NODE    and one for each acceptor that was restored
 //! ```
 //!
-//! A copy of that folder lacks whatever was recorded after it was made. So an object says where it
-//! was written, and vouches for the folder only there. A later backup must not vouch for a copy either,
-//! so a folder counts as complete only if it began empty, or the operator has given a generation.
+//! A copy of that folder lacks whatever was recorded after it was made, so an object says where it
+//! was written.
 //!
-//! A cluster may be backed up to several places. Its nodes remember them all, so each backup learns
-//! of the earlier ones, and links their folders with its own. A restore reads every folder that it
-//! can find that way, and must be given a generation if one is out of reach.
+//! A cluster may be backed up to several places. Its nodes remember them, so each backup learns of the
+//! earlier ones, and links their folders with its own. A restore reads every folder that it can reach.
 //!
 //! A record is made as late as it can be, and is never taken back. A restore that fails therefore
 //! uses up nothing, even if it is killed or may not delete.
@@ -36,30 +33,36 @@ use gridlog_protocol::{BackupPlaces, ClusterId, Generation, Member, Role};
 
 use self::group::Group;
 use self::notes::Notes;
-use self::records::Records;
-pub use self::register::mark_as_original;
+use self::records::{Records, unless_unwritable};
+pub use self::register::link_records;
 pub(crate) use self::register::register;
 use crate::{Error, Manifest, Place};
 
-/// Stands among a backup's places for those that it may not have been told of. It is an address that
-/// leads nowhere, so a restore by any release asks for a generation, and restored clusters inherit it.
-pub(crate) const UNKNOWN_PLACES: &str = "places that are not known";
-
 /// Stands among the places of a rehearsal, which is a cluster in the generation of its own backup.
-/// Its backups lead to the real records, but those never come to depend on them.
+/// Its backups lead to the real records, but those do not lead back to them.
 const REHEARSAL: &str = "a rehearsal";
 
-/// How to choose a restored cluster's generation.
+/// The generation that the operator gives to a restored cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GenerationChoice {
-    /// The one after the latest that is recorded. Fails if the records may be incomplete, or cannot
-    /// be added to.
-    Next,
-    /// This one, unless it or a later one is known to have been used. The record is optional.
+    /// This one, unless a record or a note shows that it or a later one has been used.
     Unused(Generation),
     /// This one, even if IDs and fencing tokens will be given out a second time. It is not recorded,
     /// so that a rehearsal uses up nothing.
     Forced(Generation),
+}
+
+/// The latest generation that the backup, the records in reach and this machine's notes show to be used.
+/// A later one may have been used too.
+pub async fn latest_known_generation(place: &Place, manifest: &Manifest) -> Generation {
+    let recorded = Group::around(&Records::beside(place, manifest)).await.latest;
+    recorded.max(Notes::on(manifest).latest())
+}
+
+/// Fails unless this machine has a note that the cluster of `config` has its generation.
+pub fn check_noted(manifest: &Manifest, config: &Config) -> Result<(), Error> {
+    let is_noted = Notes::on(manifest).has(config.generation(), config.cluster);
+    is_noted.then_some(()).ok_or(Error::Unnoted(config.generation()))
 }
 
 /// A generation that has been chosen for a new cluster. Another restore may take it until it is
@@ -67,58 +70,32 @@ pub enum GenerationChoice {
 #[derive(Debug)]
 pub struct Reservation {
     pub generation: Generation,
-    /// See [`Manifest::may_miss_places`].
-    pub may_miss_places: bool,
-    choice: GenerationChoice,
+    pub is_forced: bool,
     records: Records,
     notes: Notes,
 }
 
 impl Reservation {
-    /// Chooses a generation for a cluster that is restored from the backup in `place`.
+    /// Checks `choice` for a cluster that is restored from the backup in `place`.
     pub async fn make(
         place: &Place,
         manifest: &Manifest,
         choice: GenerationChoice,
     ) -> Result<Reservation, Error> {
-        let records = Records::beside(place, manifest);
-        let (own, mut group, notes) =
-            (records.own, Group::around(&records).await, Notes::on(manifest));
-        let generation = match choice {
-            GenerationChoice::Next => {
-                group.latest = group.latest.max(notes.latest());
-                let next = Reservation::next(&records, &group, manifest).await;
-                next.map_err(|error| records.ask_for_generation(error))?
+        let (records, notes) = (Records::beside(place, manifest), Notes::on(manifest));
+        let (GenerationChoice::Unused(generation) | GenerationChoice::Forced(generation)) = choice;
+        let is_forced = matches!(choice, GenerationChoice::Forced(_));
+        if !is_forced {
+            let latest = Group::around(&records).await.latest;
+            if generation <= latest {
+                return Err(Error::GenerationUsed(latest.max(notes.latest())));
             }
-            GenerationChoice::Unused(asked) => match group.latest {
-                latest if asked <= latest => return Err(Error::GenerationUsed(latest)),
-                _ => asked,
-            },
-            GenerationChoice::Forced(asked) => asked,
-        };
-        if !(own..=Generation::LAST).contains(&generation) {
-            return Err(Error::GenerationOutOfRange(own));
+            notes.check_unused(generation)?;
         }
-        Ok(Reservation {
-            generation,
-            may_miss_places: manifest.may_miss_places(),
-            choice,
-            records,
-            notes,
-        })
-    }
-
-    async fn next(
-        records: &Records,
-        group: &Group,
-        manifest: &Manifest,
-    ) -> Result<Generation, Error> {
-        let latest = group.latest.max(records.latest().await?);
-        if !records.vouch_for(manifest).await? {
-            return Err(Error::RecordsInDoubt { place: records.place.to_string(), latest });
+        if !(records.own..=Generation::LAST).contains(&generation) {
+            return Err(Error::GenerationOutOfRange(records.own));
         }
-        group.check_whole()?;
-        latest.next().ok_or(Error::NoGenerationLeft)
+        Ok(Reservation { generation, is_forced, records, notes })
     }
 
     /// Gives the generation to `cluster`. Of two restores that race for it, only one succeeds.
@@ -128,50 +105,19 @@ impl Reservation {
     }
 
     fn note(&self, cluster: ClusterId) -> Result<(), Error> {
-        match self.choice {
-            GenerationChoice::Forced(_) => Ok(()),
-            _ => Ok(self.notes.add(self.generation, cluster)?),
-        }
+        if self.is_forced { Ok(()) } else { self.notes.add(self.generation, cluster) }
     }
 
     async fn record_beside_backups(&self, cluster: ClusterId) -> Result<(), Error> {
-        let Reservation { generation, choice, ref records, .. } = *self;
-        if let GenerationChoice::Forced(_) = choice {
+        if self.is_forced {
             return Ok(());
         }
-        let outcome = async {
-            let group = Group::around(records).await;
-            if group.latest > generation {
-                return Err(Error::GenerationUsed(generation));
-            }
-            let is_operators_choice = choice != GenerationChoice::Next;
-            if !is_operators_choice {
-                group.check_whole()?;
-            }
-            group.record(generation, &cluster.to_string(), is_operators_choice).await?;
-            records.latest().await?;
-            // The operator has said that no earlier restore used a later generation.
-            if let GenerationChoice::Unused(_) = choice {
-                records.mark_complete().await?;
-            }
-            Ok(())
-        };
-        match (choice, outcome.await) {
-            (GenerationChoice::Unused(_), Err(Error::Store { .. })) => Ok(()),
-            (_, outcome) => outcome.map_err(|error| records.ask_for_generation(error)),
+        let group = Group::around(&self.records).await;
+        if group.latest > self.generation {
+            return Err(Error::GenerationUsed(group.latest));
         }
-    }
-
-    /// Whether the operator has chosen a generation that this machine's notes show to be used.
-    pub fn is_against_notes(&self, cluster: ClusterId) -> bool {
-        matches!(self.choice, GenerationChoice::Unused(_))
-            && self.notes.check(self.generation, cluster).is_err()
-    }
-
-    /// Whether this machine should have noted the generation as that of `cluster`, and could not.
-    pub fn lacks_note(&self, cluster: ClusterId) -> bool {
-        !matches!(self.choice, GenerationChoice::Forced(_))
-            && !self.notes.has(self.generation, cluster)
+        self.notes.check_unused(self.generation)?;
+        group.record(self.generation, &cluster.to_string()).await
     }
 
     /// The folder that records the generation as that of `cluster`, if the record could be made.
@@ -274,10 +220,8 @@ impl<'a> Claim<'a> {
                 (Err(error), Grounds::Recorded) => {
                     return Err(Error::RestoreInDoubt(error.to_string()));
                 }
-                (Err(error), Grounds::Reserved(it)) if it.choice == GenerationChoice::Next => {
-                    return Err(self.records.ask_for_generation(error));
-                }
-                _ => {}
+                (Err(error), _) => unless_unwritable(error)?,
+                (Ok(true), _) => {}
             }
         }
         Ok(())
@@ -287,9 +231,7 @@ impl<'a> Claim<'a> {
     pub fn note(&self) -> Result<(), Error> {
         match self.grounds {
             Grounds::Reserved(reservation) => reservation.note(self.config.cluster),
-            Grounds::Recorded => {
-                Ok(self.notes.add(self.config.generation(), self.config.cluster)?)
-            }
+            Grounds::Recorded => self.notes.add(self.config.generation(), self.config.cluster),
             Grounds::Unrecorded => Ok(()),
         }
     }
@@ -297,11 +239,9 @@ impl<'a> Claim<'a> {
     /// The places that the new cluster must name to its own backups.
     pub async fn places(&self) -> BackupPlaces {
         let own = self.records.address().await.ok().flatten();
-        // A backup of an early release has no places, since its cluster was told of none.
-        let unknown = self.records.inherited.is_empty().then(|| UNKNOWN_PLACES.into());
         let rehearsal = (self.config.generation() == self.records.own).then(|| REHEARSAL.into());
         let inherited = self.records.inherited.iter().cloned();
-        [own, unknown, rehearsal].into_iter().flatten().chain(inherited).collect()
+        [own, rehearsal].into_iter().flatten().chain(inherited).collect()
     }
 
     fn object_of(&self, acceptor: &str) -> String {

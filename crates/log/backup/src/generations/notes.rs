@@ -7,7 +7,7 @@
 //! ~/.local/state/gridlog/generations-CLUSTER/1    the ID of the cluster that has that generation
 //! ```
 //!
-//! Notes only ever raise a generation or refuse one. A restore therefore goes on if it cannot keep them.
+//! Notes only ever refuse a generation. A restore that cannot keep one therefore goes on, with a warning.
 
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
@@ -34,27 +34,34 @@ impl Notes {
         Generation(numbers.max().unwrap_or(0))
     }
 
-    /// A folder that cannot be written to is no error, but a disk that fails is. Another cluster's note stays.
-    pub fn add(&self, generation: Generation, cluster: ClusterId) -> io::Result<()> {
+    /// A folder that cannot be written to is no error, but a disk that fails is, and so is another
+    /// cluster's note.
+    pub fn add(&self, generation: Generation, cluster: ClusterId) -> Result<(), Error> {
         let Some(folder) = &self.0 else { return Ok(()) };
-        if self.read(generation).is_some_and(|(_, owner)| owner != cluster.to_string()) {
-            return Ok(());
-        }
+        self.check(generation, cluster)?;
         let note = folder.join(generation.to_string());
         let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
         if made.and_then(|()| fs::write(&note, cluster.to_string())).is_err() {
             return Ok(());
         }
         // The note, the four folders that may be new, and the home above them.
-        note.ancestors().take(6).flat_map(fs::File::open).try_for_each(|it| match it.sync_all() {
+        let mut written = note.ancestors().take(6).flat_map(fs::File::open);
+        written.try_for_each(|it| match it.sync_all() {
             // A read-only root may have no sync.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
-            outcome => outcome,
+            outcome => Ok(outcome?),
         })
     }
 
     pub fn has(&self, generation: Generation, cluster: ClusterId) -> bool {
         self.read(generation).is_some_and(|(_, owner)| owner == cluster.to_string())
+    }
+
+    /// Fails if any cluster has `generation` or a later one.
+    pub fn check_unused(&self, generation: Generation) -> Result<(), Error> {
+        let generation = generation.max(self.latest());
+        let noted = self.read(generation);
+        noted.map_or(Ok(()), |(note, _)| Err(Error::GenerationNoted { generation, note }))
     }
 
     /// Fails if another cluster has `generation`, or any has a later one.

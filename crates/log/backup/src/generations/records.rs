@@ -1,13 +1,13 @@
 //! One folder of records of generations.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::iter::successors;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use gridlog_protocol::Generation;
 
-use super::REHEARSAL;
 use crate::place::checksum;
 use crate::{Error, Manifest, Place};
 
@@ -36,7 +36,7 @@ pub struct Listing {
 impl Records {
     pub fn beside(place: &Place, manifest: &Manifest) -> Records {
         let place = place.sibling(&format!("generations-{}", manifest.origin()));
-        let inherited = manifest.places.iter().filter(|it| *it != REHEARSAL).cloned().collect();
+        let inherited = manifest.places.iter().filter(|it| is_address(it)).cloned().collect();
         Records { place, own: manifest.generation(), inherited }
     }
 
@@ -80,33 +80,6 @@ impl Records {
         names.iter().filter_map(|name| name.parse().ok()).map(Generation).fold(self.own, Ord::max)
     }
 
-    /// Marks the folder as complete if no backup or restore has been recorded in it.
-    pub async fn begin_if_new(&self) -> Result<(), Error> {
-        if self.place.names().await?.iter().all(|name| name == ANCHOR || name.starts_with(LINK)) {
-            self.mark_complete().await?;
-        }
-        Ok(())
-    }
-
-    pub async fn note_backup(&self, manifest: &Manifest) -> Result<(), Error> {
-        self.create(&backup_marker(manifest), "").await.map(drop)
-    }
-
-    /// Whether the backup was taken beside this very folder, which lacks no restore from here.
-    pub async fn vouch_for(&self, manifest: &Manifest) -> Result<bool, Error> {
-        Ok(self.is_original(&backup_marker(manifest), "").await? && self.is_complete().await?)
-    }
-
-    pub async fn mark_complete(&self) -> Result<(), Error> {
-        let contents = self.prepare("").await?;
-        self.place.create(&complete_marker(&contents), contents).await.map(drop)
-    }
-
-    async fn is_complete(&self) -> Result<bool, Error> {
-        let Some(contents) = self.contents("").await? else { return Ok(false) };
-        Ok(self.place.get(&complete_marker(&contents)).await?.is_some())
-    }
-
     /// Returns false if the object exists, and is of another owner or was written elsewhere.
     pub async fn create(&self, object: &str, owner: &str) -> Result<bool, Error> {
         self.place.create(object, self.prepare(owner).await?).await
@@ -145,13 +118,24 @@ impl Records {
         let location = self.place.location(ANCHOR).await?;
         Ok(location.map(|location| format!("{location}\n{owner}\n").into_bytes()))
     }
+}
 
-    pub fn ask_for_generation(&self, error: Error) -> Error {
-        match error {
-            Error::Store { place, cause } => Error::Unrecorded { place, cause, own: self.own },
-            other => other,
-        }
+/// Passes over a store that takes no records, since a restore may be allowed only to read. A disk that
+/// fails is an error: it may show a record now and lose it later.
+pub fn unless_unwritable(error: Error) -> Result<(), Error> {
+    let Error::Store { place, cause } = error else { return Err(error) };
+    let causes = successors(Some(&*cause as &dyn std::error::Error), |it| it.source());
+    let mut codes = causes.filter_map(|it| it.downcast_ref::<io::Error>()?.raw_os_error());
+    if codes.any(|code| code == libc::EIO) {
+        Err(Error::Unrecorded { place, cause })
+    } else {
+        Ok(())
     }
+}
+
+/// A manifest's places also hold marks, such as that of a rehearsal, which have no location.
+fn is_address(place: &str) -> bool {
+    place.contains('\n')
 }
 
 /// The folder that an [address](Records::address) names.
@@ -172,15 +156,6 @@ fn is_namesake(name: &str, own: &str) -> bool {
 
 fn link_to(address: &str) -> String {
     format!("{LINK}{}", checksum(address.as_bytes()))
-}
-
-fn backup_marker(manifest: &Manifest) -> String {
-    format!("backup-{}", manifest.id)
-}
-
-/// Each location has its own, since a copy brings along that of the original.
-fn complete_marker(contents: &[u8]) -> String {
-    format!("complete-{}", checksum(contents))
 }
 
 #[cfg(test)]

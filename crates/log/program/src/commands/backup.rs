@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use gridlog_backup::{
-    Extent, Manifest, Place, Salvage, Salvaged, Uneven, mark_as_original, salvage_if, take,
+    Extent, Manifest, Place, Salvage, Salvaged, Uneven, link_records, salvage_if, take,
 };
 use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
@@ -66,11 +66,9 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
             false => take(&config, &cluster, &place, args.timeout, &progress).await?,
             true => from_replicas(&args, &config, &cluster, &place, machines, &progress).await?,
         };
-        if let Err(error) = mark_as_original(&place, &manifest).await {
-            progress.suspend(|| eprintln!("warning: a restore will need --generation: {error}"));
-        } else if manifest.may_miss_places() {
-            let why = "the cluster may have backups in places that this one does not know of";
-            progress.suspend(|| eprintln!("warning: a restore will need --generation: {why}"));
+        if let Err(error) = link_records(&place, &manifest).await {
+            let harm = "restores from other places may not see the generations used from here";
+            progress.suspend(|| eprintln!("warning: {harm}: {error}"));
         }
         let members = cluster.directory().membership().unwrap_or_else(|| config.membership());
         if !admin::record_backup(&cluster, &members, &format!("slot {} to {place}", manifest.slot))

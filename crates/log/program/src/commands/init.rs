@@ -7,7 +7,7 @@ use gridlog_cluster::{
 };
 use gridlog_protocol::{Membership, Role};
 
-use super::restore::{Backup, Overrides, announce};
+use super::restore::{Backup, Overrides};
 use crate::common::{block_on, say};
 use crate::machines::Machines;
 use crate::{naming, table};
@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "P", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
     /// The cluster will begin from this backup, with its layout and TLS unless flags say otherwise:
-    /// a folder, or s3://BUCKET/PREFIX
+    /// a folder, or s3://BUCKET/PREFIX. It needs --generation
     #[arg(long, value_name = "PLACE", requires = "hosts")]
     restore: Option<String>,
     #[command(flatten)]
@@ -173,19 +173,16 @@ async fn save_restored(
     mut config: Config,
     args: &Args,
 ) -> anyhow::Result<()> {
-    loop {
-        let reservation = backup.inherit((layout, &args.overrides), &mut config).await?;
-        // First, so that a file which cannot be written uses up no generation. A file that is left
-        // without its record does no harm, since a restore refuses it.
-        config.save(&args.output)?;
-        let Err(error) = reservation.record(config.cluster).await.map_err(anyhow::Error::from)
-        else {
-            announce(&reservation, &config).await;
-            return Ok(());
-        };
+    let reservation = backup.inherit((layout, &args.overrides), &mut config).await?;
+    // First, so that a file which cannot be written uses up no generation. A file that is left
+    // without its record does no harm, since a restore refuses it.
+    config.save(&args.output)?;
+    if let Err(error) = reservation.record(config.cluster).await {
         fs::remove_file(&args.output)?;
-        ensure!(args.overrides.may_try_again(&error), error);
+        return Err(error.into());
     }
+    backup.announce(&reservation, &config).await;
+    Ok(())
 }
 
 fn explain_tls(config: &Config) -> anyhow::Result<()> {

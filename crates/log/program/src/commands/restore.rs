@@ -4,7 +4,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use gridlog_backup::{
     Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Placeholder, Reservation,
-    check_made_for, verify,
+    check_made_for, check_noted, latest_known_generation, verify,
 };
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
@@ -18,8 +18,9 @@ use crate::{escape, naming};
 /// Make a new cluster from a backup
 ///
 /// With --dir, makes a folder for `gridlog up`. It has the original's layout and TLS, except where
-/// flags say otherwise. For real machines, first run `gridlog init --restore PLACE`; then on each
-/// host run this with --data, and `gridlog host` without --format. The whole backup is checked before anything is written.
+/// flags say otherwise. For real machines, first run `gridlog init --restore PLACE`. Both need
+/// --generation. Then on each host run this with --data, and `gridlog host` without --format. The
+/// whole backup is checked before anything is written.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("into").required(true))]
 pub struct Args {
@@ -59,63 +60,20 @@ pub struct Args {
     layout: Layout,
 }
 
-/// The ways in which a restored cluster may depart from the safe defaults.
+/// A restored cluster's generation, and the ways in which it may depart from the safe defaults.
 #[derive(clap::Args)]
 pub struct Overrides {
-    /// The range of IDs and fencing tokens to give out, up to 31 [default: the next that is not
-    /// recorded beside the backup, if that is still where it was taken]
+    /// The range of IDs and fencing tokens to give out, up to 31. A new cluster needs it. Give 1 for
+    /// the first restore of a cluster, and afterwards a number above that of every earlier restore
     #[arg(long, value_name = "N")]
     generation: Option<u8>,
     /// Do without TLS. If the original had it, this needs --force
     #[arg(long, conflicts_with = "tls")]
     no_tls: bool,
-    /// Allow --no-tls. Or take the --generation even if it has been used, and do not record it
+    /// Allow --no-tls. Or take the --generation even if it has been used, and do not record it. Beside
+    /// --no-tls, that holds only for the backup's own generation
     #[arg(long)]
     force: bool,
-}
-
-impl Overrides {
-    /// Whether another restore has just taken the generation, and the next one will do as well.
-    pub fn may_try_again(&self, error: &anyhow::Error) -> bool {
-        self.generation.is_none() && matches!(error.downcast_ref(), Some(Error::GenerationUsed(_)))
-    }
-}
-
-pub async fn announce(reservation: &Reservation, config: &Config) {
-    let generation = reservation.generation;
-    match reservation.recorded_in(config.cluster).await {
-        Some(place) => eprintln!(
-            "The new cluster is of generation {generation}. Keep {place}, which records that."
-        ),
-        None => eprintln!(
-            "The new cluster is of generation {generation}. No record of that was made, so give \
-             the next restore a higher --generation. Otherwise this cluster must never serve real \
-             clients, since that restore could repeat its IDs and fencing tokens."
-        ),
-    }
-    if reservation.is_against_notes(config.cluster) {
-        eprintln!(
-            "warning: this machine has restored another cluster with that generation or a later one. \
-             If that cluster has served, restore again with a higher --generation."
-        );
-    } else if reservation.lacks_note(config.cluster) {
-        eprintln!(
-            "It could not be noted in $XDG_STATE_HOME or ~/.local/state, so give the next restore a \
-             higher --generation if those records are ever rolled back."
-        );
-    }
-    if reservation.may_miss_places {
-        eprintln!(
-            "The cluster's other backups may not know of this one, so give a restore from any other \
-             place a higher --generation."
-        );
-    }
-    for place in reservation.missing_from().await {
-        eprintln!(
-            "It could not be recorded in {place}, so give a restore from beside that folder a \
-             higher --generation."
-        );
-    }
 }
 
 pub struct Backup {
@@ -187,36 +145,60 @@ impl Backup {
     }
 
     async fn reserve(&self, overrides: &Overrides) -> Result<Reservation, Error> {
-        let make = |choice| Reservation::make(&self.place, &self.manifest, choice);
+        let Backup { place, manifest, .. } = self;
         let Some(generation) = overrides.generation.map(Generation) else {
-            return make(GenerationChoice::Next).await;
+            return Err(match latest_known_generation(place, manifest).await {
+                Generation::LAST => Error::NoGenerationLeft,
+                latest => Error::GenerationNeeded(latest),
+            });
         };
-        // Beside --no-tls, --force may have been meant only for that, so a new generation is recorded.
-        if !overrides.force || overrides.no_tls {
-            match make(GenerationChoice::Unused(generation)).await {
-                Err(Error::GenerationUsed(_)) if overrides.force => {}
-                outcome => return outcome,
-            }
+        // Beside --no-tls, --force may be meant only for that, and must not turn off the veto.
+        let is_forced =
+            overrides.force && (!overrides.no_tls || generation == manifest.generation());
+        let choice = if is_forced { GenerationChoice::Forced } else { GenerationChoice::Unused };
+        Reservation::make(place, manifest, choice(generation)).await
+    }
+
+    /// Says where the new cluster's generation has been recorded, and where it could not be.
+    pub async fn announce(&self, reservation: &Reservation, config: &Config) {
+        let generation = reservation.generation;
+        match reservation.recorded_in(config.cluster).await {
+            Some(place) => eprintln!(
+                "The new cluster is of generation {generation}, so give the next restore a higher one. \
+                 Keep {place}, which records that."
+            ),
+            None => eprintln!(
+                "The new cluster is of generation {generation}. No record of that was made, so give \
+                 the next restore a higher --generation. Otherwise this cluster must never serve real \
+                 clients, since that restore could repeat its IDs and fencing tokens."
+            ),
         }
-        make(GenerationChoice::Forced(generation)).await
+        if !reservation.is_forced {
+            self.warn_unless_noted(config);
+        }
+        for place in reservation.missing_from().await {
+            eprintln!(
+                "It could not be recorded in {place}, so a restore from beside that folder may not \
+                 refuse the same number."
+            );
+        }
+    }
+
+    fn warn_unless_noted(&self, config: &Config) {
+        if let Err(error) = check_noted(&self.manifest, config) {
+            eprintln!("warning: {error}");
+        }
     }
 
     async fn make_local(&self, dir: &Path, args: &Args) -> anyhow::Result<()> {
         let layout = self.layout(&args.layout, &args.overrides)?;
         let (mut config, _ports) = LocalCluster::plan(&layout, args.base_port)?;
-        let reservation = loop {
-            // An attempt that has lost the race for its generation leaves the folder empty.
-            let _placeholder = Placeholder::put_in(dir)?;
-            let reservation = self.inherit((&layout, &args.overrides), &mut config).await?;
-            let members: Vec<_> = config.first.nodes.values().collect();
-            match self.make_nodes(&config, &members, dir, Grounds::Reserved(&reservation)).await {
-                Err(error) if args.overrides.may_try_again(&error) => {}
-                made => break made.map(|()| reservation)?,
-            }
-        };
+        let reservation = self.inherit((&layout, &args.overrides), &mut config).await?;
+        let members: Vec<_> = config.first.nodes.values().collect();
+        self.make_nodes(&config, &members, dir, Grounds::Reserved(&reservation)).await?;
         // Last, for `gridlog up` refuses a folder that has files and no configuration.
         config.save(dir.join(CONFIG_FILE))?;
-        announce(&reservation, &config).await;
+        self.announce(&reservation, &config).await;
         if layout.tls {
             eprintln!("It uses TLS, with a new authority. Give its clients new certificates.");
         }
@@ -236,6 +218,9 @@ impl Backup {
         let members = members_on(config, args.host.as_deref())?;
         let grounds = if args.unrecorded { Grounds::Unrecorded } else { Grounds::Recorded };
         self.make_nodes(config, &members, data, grounds).await?;
+        if !args.unrecorded {
+            self.warn_unless_noted(config);
+        }
         let (slot, nodes) = (self.manifest.slot, members.len());
         Ok(say!(
             "restored slot {slot} for {nodes} nodes; run `{} host`, without --format",
