@@ -31,7 +31,8 @@ pub struct Args {
     /// Listen on this IP address, at the ports in the membership. 0.0.0.0 is every interface
     #[arg(long, env = "GRIDLOG_INTERFACE", value_name = "IP")]
     interface: Option<IpAddr>,
-    /// Give your word that this disk was not restored from an older copy
+    /// Give your word that this disk was not restored from an older copy, and that its acceptor has not
+    /// run on another disk since
     ///
     /// This is `gridlog vouch`, given at the start: an acceptor then counts in elections before it
     /// has caught up. If the word is false, acknowledged writes can be lost.

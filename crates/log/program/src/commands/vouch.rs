@@ -4,15 +4,15 @@ use gridlog_log_client::admin;
 use crate::common::{ConfigPath, block_on, eprintln};
 use crate::operator::id_of;
 
-/// Promise that restarted acceptors' disks were not rolled back
+/// Promise that restarted acceptors' disks were not rolled back or replaced
 ///
 /// An old disk looks as healthy as a current one, so after too many acceptors of a column have
 /// restarted, the cluster waits for all of them. With this promise it needs only a quorum.
 /// Vouching for a disk that WAS restored from an image can lose acknowledged writes.
 ///
-/// Do not vouch for a machine that has been replaced since it last ran: its disk lacks what its
-/// successor acknowledged. If another acceptor knows of a successor, the promise does not count, and
-/// `gridlog status` says so.
+/// Do not vouch for a machine that has been replaced since it last ran, even by a clone of itself: its
+/// disk lacks what its successor acknowledged. If another acceptor knows of a successor, the promise
+/// does not count, and `gridlog status` says so.
 ///
 /// If an acceptor last served while another was down, the promise counts only together with the
 /// acceptors that were up then. If one of those is gone for good, see --only-copy.
