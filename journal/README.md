@@ -12,6 +12,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 **The protocol**
 
 - [A restarted acceptor rejoins through an election](rejoining-by-election.md)
+- [The limits of the fault model](limits-of-the-fault-model.md): five proofs checked, and what they do not cover
 - [Telling a second format from a late first start](formatting-twice.md)
 - [Giving the log an identity](log-identity.md)
 - [One rule to keep logs apart](keeping-logs-apart.md)

@@ -1,7 +1,7 @@
 # altered-entry-is-answered
 
 **How it showed.** One bit of a name was changed in a running replica, through `/proc/PID/mem`, and a client listed the directory at once. It was given a name that nobody had made.
-This was the case of `altered-memory-is-read-before-its-audit`, which stays open for [what remains](#what-remains).
+This was the case of `altered-memory-is-read-before-its-audit`, and [what remains](#what-remains) is [a limit of the fault model](../limits-of-the-fault-model.md).
 
 **Cause.** Only an [audit](altered-memory-passes-verify.md) compared entries with anything, and the next one may be minutes away. Until then reads, writes and votes believed whatever was in memory.
 

@@ -1,6 +1,6 @@
 # altered-memory-panics
 
-This bug is narrowed, and stays open.
+This bug is narrowed. The rest is [a limit of the fault model](../limits-of-the-fault-model.md).
 
 **Who found it.** An independent test that [altered a replica's memory](altered-snapshot-replaces-the-good-file.md).
 
@@ -16,7 +16,7 @@ before checking it, stays within its bounds. A hint or a parent that leads beyon
 Catching the panic in the lane would cover every structure. But the release program aborts at a panic, and a wrong pointer ends the process without one.
 
 **What remains.** An altered pointer, length or index elsewhere can still end the process, and so can a transaction that no longer finds an entry on which it has voted.
-`an_altered_length_of_the_table_makes_no_write_panic` shows that, and is expected to fail.
+`an_altered_length_of_the_table_makes_a_write_panic` shows that.
 
 **Test.** `the_review_of_an_altered_session_reports_it_and_does_not_panic`, `no_altered_bit_of_a_page_makes_a_request_an_audit_or_a_checkpoint_panic` and
 `a_hint_that_has_come_to_lead_beyond_the_table_is_passed_over`.

@@ -55,7 +55,7 @@ which is likely to show with hundreds of thousands of them. `restore --check` ne
 ## What remains
 
 A bit that changes *before* the first sum, in state that has no checksum, is saved as it is. That was true of open transactions, watches and limiters, which [now have checksums](altered-transaction-is-saved.md).
-[The list of what has none](altered-memory-passes-verify.md#what-remains) is the open bug `altered-memory-is-read-before-its-audit`.
+[The list of what has none](altered-memory-passes-verify.md#what-remains) is [a limit of the fault model](../limits-of-the-fault-model.md).
 
 A replica panics, as it may on a garbled page, if it reviews the expiry of a session whose ID has been altered. The slower runs of that attack met this. It ends without replacing a file, and must be started again.
 

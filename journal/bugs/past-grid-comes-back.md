@@ -21,7 +21,7 @@ The conditions in the guarantees are wider than this history: the acceptors of t
 too would turn every dead replica into an outage after a power cut, and would still not close the case above.
 
 An independent review checked this argument. It needs no timing assumption, and it holds for randomised nodes too, since both histories give them the same choices. The script
-`a_past_grid_on_old_disks_stays_dead_though_it_hears_from_nobody` plays the second history, and is expected to fail.
+`a_past_grid_that_has_forgotten_the_change_and_hears_from_nobody_comes_back_to_life` plays the second history, which is [a limit of the fault model](../limits-of-the-fault-model.md).
 
 What a protocol can do is use any evidence that does reach the past grid. There are two kinds. A vote for the change [ends the grid again](retired-grid-refills-a-chosen-slot.md). A message from a later epoch keeps its receiver out of elections.
 

@@ -34,14 +34,14 @@ A and C have the same memory, disks and messages in both. They must serve in the
 
 A reverted process is not found out, and can lose writes, for as long as it deals only with:
 
-- Servers that completed fewer than two round trips with it between the snapshot and the revert, or that have been restarted or reverted since. `a_reverted_process_finds_out_from_a_peer_that_has_not_heard_from_it_since_the_snapshot` shows that, and is expected to fail.
+- Servers that completed fewer than two round trips with it between the snapshot and the revert, or that have been restarted or reverted since. That is [a limit of the fault model](../limits-of-the-fault-model.md), which `a_revert_that_no_survivor_saw_is_served_like_a_pause_and_loses_a_write` shows.
 - Servers that have since heard from another process of that node, since they echo only the latest. If an election admitted that process, the rosters keep the reverted one out.
 - Connections that carried nothing between the snapshot and the revert, and so survive it. The next pulse or new connection ends that.
 
 A [second value](reverted-leader-poisons-its-acceptor.md) of a reverted leader can still reach a replica in these cases:
 
 - The replica has started since the revert, and fetches from the machine's acceptor before that has found out.
-- The machine is rebooted before it finds out, and its column then has fewer than `R - Q + 1` voters. Two disks then differ, and nothing shows which is right. The model's `too-many-unnoticed-revert-and-power-cut-3x1q2` shows that.
+- The machine is rebooted before it finds out, and its column then has fewer than `R - Q + 1` voters. Two disks then differ, which is the open bug [power-cut-keeps-a-second-value](power-cut-keeps-a-second-value.md). The model's `too-many-unnoticed-revert-and-power-cut-3x1q2` shows that.
 - No slot that was given out after the snapshot had been committed by the revert, so that its proposals are not late.
 
 Nothing is detected before `gridlog upgrade finish`.

@@ -18,7 +18,7 @@ This is the rule that already held for a disk with partners, with other partners
 ## What remains
 
 A copy is not noticed if it is an image of the whole disk on a machine with the same ID and addresses, or with neither, as in many containers. Nor is it if the folder was copied before its acceptor had voted in format 5.
-`a_word_does_not_count_for_a_machine_whose_clone_has_served_on_a_word` shows that, and is expected to fail. An original that is started after `--only-copy` can also still lose writes, since that word was then false.
+`a_false_word_for_a_machine_whose_exact_clone_has_served_loses_the_clones_write` shows that, and it is [a limit of the fault model](../limits-of-the-fault-model.md). An original that is started after `--only-copy` can also still lose writes, since that word was then false.
 
 No rule can close that. After a power cut, compare a run in which A's own machine boots with B, and one in which its exact clone does. Nothing that either node can read differs, and a word must work in the first, so the clone serves.
 After a second power cut, A's own machine boots with C. Neither disk has changed since the first cut, so that run equals one with a single long power cut, in which a word must work too.

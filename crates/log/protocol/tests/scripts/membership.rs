@@ -7,8 +7,8 @@ use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::frontend::{Admin, Request};
 use gridlog_protocol::wire::message::{Envelope, LogInquiry, Message, ToAcceptor, ToLeader};
 use gridlog_protocol::{
-    Ballot, Context, Effect, Epoch, Membership, NodeId, Placement, Role, Settings, ShardId, Slot,
-    Ticket, Time, codec,
+    Ballot, Context, Effect, Epoch, Membership, NodeId, Note, Placement, Role, Settings, ShardId,
+    Slot, Ticket, Time, codec,
 };
 use gridlog_replica::{Event, Host, Verdict};
 
@@ -148,13 +148,13 @@ fn bad_disks_do_not_revive_a_past_grid_while_they_hear_from_a_later_epoch() {
 /// `a1` and `a2` choose a change that `a3` misses, and are then rolled back. All three and `l2` are
 /// cut off from the present, except that `hearer` gets greetings from it.
 fn tempt_a_past_grid(hearer: Option<&str>) -> Cluster {
-    tempt_a_past_grid_with(Message::Hello, hearer)
+    tempt_a_past_grid_with(&["a1", "a2"], Message::Hello, hearer)
 }
 
-fn tempt_a_past_grid_with(greeting: Message, hearer: Option<&str>) -> Cluster {
+fn tempt_a_past_grid_with(old_disks: &[&str], greeting: Message, hearer: Option<&str>) -> Cluster {
     let mut c = Cluster::new(Shape { spares: 3, ..MAJORITY });
     c.commit("x");
-    let images = ["a1", "a2"].map(|node| (node, c.node(node).disk.clone()));
+    let images = Vec::from_iter(old_disks.iter().map(|&node| (node, c.node(node).disk.clone())));
     let successors = ["a4", "a5", "a6"].map(|node| c.id(node));
     c.lose("* > a3 Accept");
     c.lose("* > a3,l2 Membership");
@@ -173,17 +173,19 @@ fn tempt_a_past_grid_with(greeting: Message, hearer: Option<&str>) -> Cluster {
     c
 }
 
-/// The limit that `docs/guarantees.md` states. It shows that the next test could fail.
+/// The limit on bad disks in `docs/guarantees.md`. The next test is just inside it.
 #[test]
 fn a_past_grid_that_has_forgotten_the_change_and_hears_from_nobody_comes_back_to_life() {
-    assert!(tempt_a_past_grid(None).is_voter("a1"));
+    let mut c = tempt_a_past_grid(None);
+    assert!(c.is_voter("a1") && c.count("l2", Note::ElectionsWon) > 0);
+    assert_eq!(["a1", "a4"].map(|node| c.host(node).cx.membership.epoch), [Epoch(0), Epoch(1)]);
 }
 
-/// What no protocol can give, if a cluster is to recover from a power cut unaided.
 #[test]
-#[should_panic(expected = "past-grid-comes-back")]
-fn a_past_grid_on_old_disks_stays_dead_though_it_hears_from_nobody() {
-    assert!(!tempt_a_past_grid(None).is_voter("a1"), "past-grid-comes-back");
+fn a_past_grid_with_only_one_old_disk_stays_dead_though_it_hears_from_nobody() {
+    let mut c = tempt_a_past_grid_with(&["a1"], Message::Hello, None);
+    assert!(!c.is_voter("a1"));
+    assert_eq!(c.host("a1").cx.membership.epoch, Epoch(1));
 }
 
 #[test]
@@ -351,7 +353,7 @@ fn a_fingerprint_goes_ahead_of_the_other_messages_of_its_round() {
 #[test]
 fn an_inquiry_about_the_log_is_word_of_a_later_epoch_too() {
     let inquiry = Message::Log(LogInquiry::Ask { ticket: Ticket(1) });
-    assert!(!tempt_a_past_grid_with(inquiry, Some("a1")).is_voter("a1"));
+    assert!(!tempt_a_past_grid_with(&["a1", "a2"], inquiry, Some("a1")).is_voter("a1"));
 }
 
 #[test]

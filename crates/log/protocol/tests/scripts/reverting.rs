@@ -53,6 +53,48 @@ fn a_rebooted_acceptor_retracts_its_vote_for_a_slot_that_another_column_chose() 
     assert!(!c.node("a1").disk.votes.contains_key(&vote.slot));
 }
 
+/// The column has no voter after a power cut. But `a2` and `a3`, which are not on the machine of the
+/// leader, have the true value.
+#[test]
+#[should_panic(expected = "power-cut-keeps-a-second-value")]
+fn a_rebooted_acceptor_takes_the_true_value_after_a_power_cut_too() {
+    let mut c = Cluster::new(MAJORITY);
+    let (vote, disk) = poisoned(&mut c);
+    c.run_ms(500);
+    c.crash("r1");
+    ["a2", "a3"].into_iter().for_each(|node| c.start(node));
+    rejoin(&mut c, disk);
+    assert_eq!(c.node("a1").disk.votes[&vote.slot], vote, "power-cut-keeps-a-second-value");
+}
+
+/// `a3` is cut off, and `a1` gets a snapshot. `a1` then stays paused, or else chooses a write with `a2`
+/// and is reverted. All but `a1` and `a3` are lost, and `a3` returns. Returns what is read then.
+fn resume_a_snapshot(is_reverted: bool) -> String {
+    // Scripts are deterministic, so the second cluster is a snapshot of the first.
+    let [mut c, mut snapshot] = [(); 2].map(|()| {
+        let mut c = Cluster::new(MAJORITY);
+        c.commit("old");
+        c.isolate("a3");
+        c
+    });
+    if is_reverted {
+        c.commit("new");
+    }
+    "a2,b1,b2,l1,l2,p1,p2,r1,r2,u1".split(',').for_each(|node| *c.node(node) = Default::default());
+    std::mem::swap(c.node("a1"), snapshot.node("a1"));
+    c.heal();
+    "b2,l2,p2,r2,u1".split(',').for_each(|node| c.start(node));
+    // A script's client sends a read only once.
+    c.run_until("r2 has caught up", |c| c.leads("l2") && !c.writes("r2").is_empty());
+    c.contents()
+}
+
+/// The limit on reverted nodes in `docs/guarantees.md`. No node is left that could echo a later pulse.
+#[test]
+fn a_revert_that_no_survivor_saw_is_served_like_a_pause_and_loses_a_write() {
+    assert_eq!([false, true].map(resume_a_snapshot), ["old", "old"]);
+}
+
 #[test]
 fn a_vote_stays_unchecked_through_a_second_restart_however_far_the_log_has_come() {
     let mut c = Cluster::new(MAJORITY);

@@ -5,7 +5,7 @@ use gridlog_protocol::wire::frontend::{Admin, Request};
 use gridlog_protocol::wire::message::Message;
 use gridlog_protocol::{Epoch, Membership, Note};
 
-use crate::harness::{Cluster, Disk, MAJORITY};
+use crate::harness::{Cluster, Disk, MAJORITY, Reply};
 
 /// `a1` is started on an empty disk. Returns the disk of its first machine.
 fn with_a1_replaced(c: &mut Cluster) -> Disk {
@@ -266,17 +266,34 @@ fn a_plain_word_for_a_copied_folder_needs_the_whole_column() {
     }
 }
 
-#[test]
-#[should_panic(expected = "vouch-misses-a-vouched-successor")]
-fn a_word_does_not_count_for_a_machine_whose_clone_has_served_on_a_word() {
+/// A copy of `a1` gets a word with `a2`. Then every node that saw the copy is lost, and the original
+/// gets a word with `a3`. Returns what is read then.
+fn vouch_for_a_copy_and_then_its_original(is_noticed: bool) -> (Option<Reply>, String) {
     let mut c = Cluster::new(MAJORITY);
-    let original = vouch_for_a_copy(&mut c, false);
-    c.commit("new");
-    c.crash("a1");
+    let original = vouch_for_a_copy(&mut c, is_noticed);
+    let write = c.write("new");
+    c.run_ms(1000);
+    let reply = c.reply(write);
+    "a1,b1,b2,r1,r2,u1".split(',').for_each(|node| c.crash(node));
     lose_a2(&mut c);
+    ["r1", "r2"].into_iter().for_each(|node| *c.node(node) = Default::default());
     c.start_on("a1", original);
-    c.start("a3");
+    "a3,b2,p1,p2,r1,r2,u1".split(',').for_each(|node| c.start(node));
     ["a1", "a3"].into_iter().for_each(|node| c.order(node, Admin::Vouch).unwrap());
     c.run_ms(3000);
-    assert_eq!(c.count("l2", Note::ElectionsWon), 0, "vouch-misses-a-vouched-successor");
+    (reply, c.contents())
+}
+
+/// The limit on an operator's word in `docs/guarantees.md`. The next test is just inside it.
+#[test]
+fn a_false_word_for_a_machine_whose_exact_clone_has_served_loses_the_clones_write() {
+    let (reply, contents) = vouch_for_a_copy_and_then_its_original(false);
+    assert_eq!((reply, contents.as_str()), (Some(Reply::Result("new".into())), "old"));
+}
+
+#[test]
+fn the_same_words_lose_nothing_if_the_copy_can_tell_that_it_is_one() {
+    let (reply, contents) = vouch_for_a_copy_and_then_its_original(true);
+    assert!(!matches!(reply, Some(Reply::Result(_))), "the copy served");
+    assert_eq!(contents, "old");
 }

@@ -151,31 +151,33 @@ mod tests {
     use crate::path::Path;
     use crate::store::{Record, Store};
 
+    /// The limit on errors of memory in `docs/guarantees.md`. Such a pointer has no checksum.
     #[test]
-    #[should_panic(expected = "altered-memory-is-read-before-its-audit")]
-    fn no_lookup_relies_on_a_pointer_that_has_come_to_lead_to_another_sound_chunk() {
+    fn a_pointer_to_the_wrong_sound_chunk_gives_a_wrong_answer_and_only_an_audit_finds_it() {
         let mut store = Store::new();
         for (id, path) in (1..).zip((0..600).map(|it| format!("/{it}")).chain(["/200/d".into()])) {
             let place = store.locate(Path::of_stored(&path)).unwrap();
             store.set(&place, Some(&Record::blank(Kind::Directory, id)));
         }
+        let is_found =
+            |it: &Store| it.locate(Path::of_stored("/200/d")).unwrap().occupant.is_some();
+        assert_eq!((is_found(&store), store.audit()), (true, Ok(())));
+
         *store.directories.chunk_mut(0, 1) = store.directories.groups[0][2].clone();
-        let is_found = store.locate(Path::of_stored("/200/d")).unwrap().occupant.is_some();
-        assert!(
-            alteration::take().is_some() || is_found,
-            "altered-memory-is-read-before-its-audit"
-        );
+        assert_eq!((is_found(&store), alteration::take()), (false, None));
+        assert_eq!(store.audit(), Err("a directory and its entry disagree"));
     }
 
+    /// The same limit. The process ends as in a crash, and the write gets no answer from it.
     #[test]
-    #[should_panic(expected = "altered-memory-panics")]
-    fn an_altered_length_of_the_table_makes_no_write_panic() {
-        let outcome = std::panic::catch_unwind(|| {
+    fn an_altered_length_of_the_table_makes_a_write_panic() {
+        let panics = |flipped: usize| {
             let mut store = Store::new();
-            store.directories.len ^= 1 << 20;
+            store.directories.len ^= flipped;
             let place = store.locate(Path::of_stored("/v")).unwrap();
-            store.set(&place, Some(&Record::blank(Kind::Directory, 1)));
-        });
-        assert!(outcome.is_ok(), "altered-memory-panics");
+            let write = || store.set(&place, Some(&Record::blank(Kind::Directory, 1)));
+            std::panic::catch_unwind(std::panic::AssertUnwindSafe(write)).is_err()
+        };
+        assert_eq!([0, 1 << 20].map(panics), [false, true]);
     }
 }
