@@ -104,7 +104,7 @@ fn restore(from: &Path) -> Shell {
     let layout = "--shards 3 --replicas 2 --lanes 1 --generation 1";
     shell.run(&format!("restore --from {from} --dir gridlog-data {layout}"));
     shell.up("");
-    assert_eq!(shell.status()["format"], 5);
+    assert_eq!(shell.status()["format"], 6);
     shell
 }
 
@@ -116,11 +116,11 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     assert_no_file_seemed_damaged(&shell);
     let version = env!("CARGO_PKG_VERSION");
     assert!(shell.run("status").contains(&format!("log format 4, version {version}")));
-    assert_eq!(shell.run("--version"), format!("gridlog {version} (log formats 4 to 5)"));
+    assert_eq!(shell.run("--version"), format!("gridlog {version} (log formats 4 to 6)"));
     compare(&shell, "folders.jsonl");
     go_on_writing(&shell);
     assert!(!shell.run("shard finish").contains("nothing is moving"));
-    assert_eq!(shell.run("upgrade finish"), "the log is in format 5");
+    assert_eq!(shell.run("upgrade finish"), "the log is in format 6");
     compare(&shell, "folders.jsonl");
 
     // Journals now span both seams. A replica with an empty disk begins in format 3 too.
@@ -128,7 +128,7 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     shell.end_up(Signal::KILL);
     eventually("the nodes have ended", || !nodes.iter().any(Watched::is_running));
     fs::remove_dir_all(shell.path("gridlog-data/replica-0-0")).unwrap();
-    start(&mut shell, 5);
+    start(&mut shell, 6);
     compare(&shell, "folders.jsonl");
     shell.run("verify");
 }
@@ -209,7 +209,7 @@ fn folders_of_format_4_that_were_killed_in_a_transaction_open_and_serve() {
         assert_eq!(shell.status()["format"], 4);
         compare(&shell, "folders.jsonl");
         if is_upgraded {
-            assert_eq!(shell.run("upgrade finish"), "the log is in format 5");
+            assert_eq!(shell.run("upgrade finish"), "the log is in format 6");
             compare(&shell, "folders.jsonl");
         }
         go_on_storing(&shell);

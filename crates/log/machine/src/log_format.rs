@@ -20,10 +20,12 @@ impl LogFormat {
     pub const V3: LogFormat = LogFormat(3);
     /// Release 0.2.
     pub const V4: LogFormat = LogFormat(4);
-    /// Release 0.3. An older cluster reaches it at `gridlog upgrade finish`.
+    /// Release 0.3.
     pub const V5: LogFormat = LogFormat(5);
+    /// The release after 0.3. An older cluster reaches it at `gridlog upgrade finish`.
+    pub const V6: LogFormat = LogFormat(6);
     /// The format of new clusters.
-    pub const LATEST: LogFormat = LogFormat::V5;
+    pub const LATEST: LogFormat = LogFormat::V6;
 
     /// The format of a membership or a configuration that names none.
     pub const fn unnumbered() -> LogFormat {

@@ -177,7 +177,7 @@ fn a_caller_whose_log_begins_from_another_state_is_refused() {
 fn releases_talk_only_if_they_serve_a_format_in_common() {
     let (greeting, reply) = (Greeting::client(None, None), Reply(Ok(LISTENER)));
     for (oldest, newest, can_talk) in
-        [(3, 3, false), (3, 4, true), (4, 4, true), (5, 6, true), (6, 7, false)]
+        [(3, 3, false), (3, 4, true), (4, 4, true), (5, 6, true), (6, 7, true), (7, 8, false)]
     {
         let formats = Formats { oldest: LogFormat(oldest), newest: LogFormat(newest) };
         let said = |body: Vec<u8>| {

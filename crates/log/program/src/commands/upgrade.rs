@@ -127,8 +127,8 @@ mod tests {
     fn the_format_is_raised_only_if_every_member_has_said_that_it_serves_it() {
         assert_eq!(raise_beside(Some(Ok(Formats::SERVED))), Ok(LogFormat::LATEST));
         let older = raise_beside(Some(Ok(Formats::only(LogFormat::V3)))).unwrap_err();
-        assert!(older.starts_with("p2 cannot serve format 5"), "{older}");
-        let formats = Formats { newest: LogFormat(6), ..Formats::SERVED };
+        assert!(older.starts_with("p2 cannot serve format 6"), "{older}");
+        let formats = Formats { newest: LogFormat(7), ..Formats::SERVED };
         let newer = raise_beside(Some(Ok(formats))).unwrap_err();
         assert!(newer.ends_with("give this command with the newer release"), "{newer}");
         for down_or_added_since in [Some(Err(Error::TimedOut)), None] {
