@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes `sample.tar.xz` with the program of release 0.2.0: make.py PROGRAM OUTPUT.
+"""Makes `sample.tar.xz` of format 4 with the program of release 0.2.0, or of format 5 with that of 0.3.0: make.py PROGRAM OUTPUT.
 
 ../README.md says what the sample holds. It uses the ports from 7400 up.
 """
@@ -99,6 +99,17 @@ def write_every_kind(session: Session, top: str) -> None:
     write("quota_set", path=top, names=1)
 
 
+def write_kinds_of_format_5(session: Session, top: str) -> None:
+    write, tokens = session.write, {}
+    for name in ("by-token", "by-force"):
+        write("mkdir", path=f"{top}/{name}/below", parents=True)
+        write("create", path=f"{top}/{name}/below/leased")
+        tokens[name] = write("lease_acquire", path=f"{top}/{name}/below/leased", ttl_ms=YEAR_S * 1000)["token"]
+        write("delete", "lease_held", path=f"{top}/{name}", recursive=True)
+    write("delete", path=f"{top}/by-token", recursive=True, lease_tokens=[tokens["by-token"]])
+    write("delete", path=f"{top}/by-force", recursive=True, break_leases=True)
+
+
 def read_tree(path: str) -> list[Json]:
     records = [ask("quota_get", path=path), ask("list", path=path, full=True)]
     for entry in records[-1]["answer"]["entries"]:
@@ -139,6 +150,11 @@ def fill(session: Session) -> list[Json]:
     tops = [f"{volume}/{name}" for name in ("early", "late") for volume in VOLUMES]
     for top in tops:
         write_every_kind(session, top)
+    if json.loads(run("status --json"))["format"] == 5:
+        for volume in VOLUMES:
+            write_kinds_of_format_5(session, f"{volume}/ended")
+        run("member add proxy --name passing --no-wait")
+        run("member remove passing")
     reads = [it for top in tops for it in read_tree(top)]
     for volume in VOLUMES:
         for page in read_dead_files(volume):
