@@ -176,14 +176,6 @@ impl Namespace {
             }
             let (op, deadline) = (op.borrow(), now() + terms.timeout);
             let result = match self.sole_partition(*op, terms.number) {
-                _ if routing::may_need_stand_in(*op, || self.client.format()) => {
-                    self.run(
-                        self.operation(*op, terms.number, deadline).with_stand_in(),
-                        &terms,
-                        found_at,
-                    )
-                    .await?
-                }
                 Some(partition) => match self.attempt(*op, &terms, partition, deadline).await {
                     Ok(result) if routing::is_outcome(&result) => result,
                     other => self.follow(other, *op, &terms, partition, deadline, found_at).await?,

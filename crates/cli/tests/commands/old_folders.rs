@@ -1,4 +1,4 @@
-//! What was stored in formats 3 and 4 opens with every write that was acknowledged: the folders of a
+//! What was stored in formats 3 to 5 opens with every write that was acknowledged: the folders of a
 //! cluster that was killed, and two backups. `crates/log/backup/samples/README.md` describes them.
 //!
 //! If this fails, leave the sample as it is: users have folders like it. A replica that reports "another
@@ -15,6 +15,11 @@ use std::time::{Duration, Instant};
 use gridlog_client::api::{EndedLeases, Guard, Op};
 use gridlog_client::{Cluster, NamespacePipeline};
 use gridlog_cluster::{Config, Ports};
+use gridlog_protocol::wire::frontend::Response;
+use gridlog_protocol::wire::status::Status;
+use gridlog_protocol::{Draft, Formats, LogFormat, Tag, codec};
+use gridlog_transport::frame;
+use gridlog_transport::handshake::{Identity, Reply};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -112,11 +117,15 @@ fn restore(from: &Path) -> Shell {
 fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     let mut shell = unpack(3);
     let _ports = move_to_free_ports(&shell);
-    start(&mut shell, 4);
+    start(&mut shell, 5);
     assert_no_file_seemed_damaged(&shell);
-    let version = env!("CARGO_PKG_VERSION");
-    assert!(shell.run("status").contains(&format!("log format 4, version {version}")));
-    assert_eq!(shell.run("--version"), format!("gridlog {version} (log formats 4 to 6)"));
+    let (version, draft) = (env!("CARGO_PKG_VERSION"), Draft::OURS);
+    let status = format!("log format 5, version {version}+format6.draft{draft}");
+    assert!(shell.run("status").contains(&status));
+    assert_eq!(
+        shell.run("--version"),
+        format!("gridlog {version} (log formats 5 to 6, draft {draft})")
+    );
     compare(&shell, "folders.jsonl");
     go_on_writing(&shell);
     assert!(!shell.run("shard finish").contains("nothing is moving"));
@@ -133,25 +142,50 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     shell.run("verify");
 }
 
-#[test]
-fn a_folder_is_left_to_the_old_release_while_a_node_of_that_release_runs() {
-    let shell = unpack(3);
+/// Starts an acceptor of the sample while `leader-1` gives every caller these bytes.
+#[track_caller]
+fn assert_left_alone(format: u8, answer: impl FnOnce(Identity) -> Vec<u8>, complaint: &str) {
+    let shell = unpack(format);
     let _ports = move_to_free_ports(&shell);
-    let first = Config::load(shell.path("gridlog-data/cluster.toml")).unwrap().first;
-    let address = &first.nodes[&first.id_of("leader-1").unwrap()].address;
-    let old_node = TcpListener::bind(address).unwrap();
+    let config = Config::load(shell.path("gridlog-data/cluster.toml")).unwrap();
+    let (node, genesis) = (config.first.id_of("leader-1").unwrap(), config.genesis());
+    let answer =
+        answer(Identity { cluster: config.cluster, machine: config.machine, genesis, node });
+    let old_node = TcpListener::bind(&config.first.nodes[&node].address).unwrap();
     std::thread::spawn(move || {
         for mut caller in old_node.incoming().map_while(Result::ok) {
-            _ = caller.write_all(b"gridlog\0\x06\0");
+            _ = caller.write_all(&answer);
             _ = caller.read_to_end(&mut Vec::new());
         }
     });
 
     let identity = || fs::read(shell.path("gridlog-data/acceptor-0-0/identity")).unwrap();
     let before = identity();
-    let start = "node --name acceptor-0-0 --data gridlog-data/acceptor-0-0";
-    shell.fail(start, "leader-1 still runs the earlier release");
+    shell.fail("node --name acceptor-0-0 --data gridlog-data/acceptor-0-0", complaint);
     assert!(identity() == before);
+    shell.fail("node --name acceptor-0-0 --data empty", complaint);
+    assert!(!shell.path("empty").exists());
+}
+
+#[test]
+fn a_folder_is_left_to_the_old_release_while_a_node_of_that_release_runs() {
+    assert_left_alone(3, |_| b"gridlog\0\x06\0".into(), "leader-1 still runs the earlier release");
+}
+
+#[test]
+fn a_node_does_not_join_a_running_cluster_of_format_4() {
+    // Releases 0.2.0 and 0.3.0.
+    for newest in [LogFormat::V4, LogFormat::V5] {
+        let answer = |identity| {
+            let formats = Formats { oldest: LogFormat::V4, newest };
+            let status = Status { format: LogFormat::V4, formats, ..Status::default() }.into();
+            let mut bytes = b"gridlog\0\x07\0".to_vec();
+            frame::append(&codec::encode(&(Reply(Ok(identity)), formats)), &mut bytes);
+            frame::append(&codec::encode(&Response::Status { tag: Tag(0), status }), &mut bytes);
+            bytes
+        };
+        assert_left_alone(4, answer, "Run `gridlog upgrade finish` under release 0.3.0 first");
+    }
 }
 
 #[test]
@@ -163,7 +197,7 @@ fn a_backup_whose_journal_spans_the_seam_restores() {
         ["replica-0-0", "replica-0-1"].map(|name| fs::read(base(name)).unwrap())
     };
     let before = bases(&old);
-    start(&mut old, 4);
+    start(&mut old, 5);
     go_on_writing(&old);
     old.run("shard cancel");
     old.run("backup --to backup");
@@ -185,7 +219,7 @@ fn backups_of_format_3_restore() {
     }
 }
 
-/// Uses a lease, the trash and a receipt of the sample of format 4.
+/// Uses a lease, the trash and a receipt of the sample of format 4 or 5.
 fn go_on_storing(shell: &Shell) {
     let mut pipe = shell.pipe("--timeout 60");
     pipe.refused(json!({"op": "delete", "path": "/wide/late/leased"}), "lease_held");
@@ -201,12 +235,22 @@ fn go_on_storing(shell: &Shell) {
 
 #[test]
 fn folders_of_format_4_that_were_killed_in_a_transaction_open_and_serve() {
+    open_and_serve(4);
+}
+
+#[test]
+fn folders_of_format_5_that_were_killed_in_a_transaction_open_and_serve() {
+    open_and_serve(5);
+}
+
+fn open_and_serve(format: u8) {
     for is_upgraded in [false, true] {
-        let mut shell = unpack(4);
+        let mut shell = unpack(format);
         let _ports = move_to_free_ports(&shell);
-        start(&mut shell, 4);
+        start(&mut shell, 5);
         assert_no_file_seemed_damaged(&shell);
-        assert_eq!(shell.status()["format"], 4);
+        assert_eq!(shell.status()["format"], 5);
+        assert!(shell.run("status").contains("gridlog upgrade finish"));
         compare(&shell, "folders.jsonl");
         if is_upgraded {
             assert_eq!(shell.run("upgrade finish"), "the log is in format 6");
@@ -217,7 +261,7 @@ fn folders_of_format_4_that_were_killed_in_a_transaction_open_and_serve() {
     }
 }
 
-/// A program may take up that operation before the format has it.
+/// The client's `cluster.toml` may name a format that lacks this operation.
 #[tokio::main(flavor = "current_thread")]
 async fn break_leases_in_a_pipeline(shell: &Shell) {
     shell.run("mkdir /wide/tree");
@@ -233,8 +277,17 @@ async fn break_leases_in_a_pipeline(shell: &Shell) {
 
 #[test]
 fn backups_of_format_4_restore() {
+    restore_backups(4);
+}
+
+#[test]
+fn backups_of_format_5_restore() {
+    restore_backups(5);
+}
+
+fn restore_backups(format: u8) {
     for backup in ["backup-of-journals", "backup-of-checkpoints"] {
-        let sample = unpack(4);
+        let sample = unpack(format);
         let restored = restore(&sample.path(backup));
         compare_answers(&restored, &sample.read("backups.jsonl"));
         go_on_storing(&restored);

@@ -27,5 +27,5 @@ pub use self::counts::Counts;
 pub use self::import::{ImportGroups, halves_of};
 pub(crate) use self::operation::is_outcome;
 pub use self::operation::{CallerNumber, Granted, Limits, Operation, Step};
+pub(crate) use self::router::first_route;
 pub use self::router::{MAX_TOKEN, Router};
-pub(crate) use self::router::{first_route, may_need_stand_in};

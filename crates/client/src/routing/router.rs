@@ -9,7 +9,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use gridlog_metadata::api::{Op, txn_width};
-use gridlog_protocol::{LogFormat, PartitionId, Route, Time, codec};
+use gridlog_protocol::{PartitionId, Route, Time, codec};
 
 use super::counts::Event;
 use super::destination::{self, Needs};
@@ -59,10 +59,6 @@ pub(crate) fn first_route(cache: &RouteCache, op: Op<'_>) -> Option<PartitionId>
     if let Route::One(partition) = route { Some(partition) } else { None }
 }
 
-pub(crate) fn may_need_stand_in(op: Op<'_>, format: impl FnOnce() -> Option<LogFormat>) -> bool {
-    op.steps().any(|step| step.needs_format_5()) && format() < Some(LogFormat::V5)
-}
-
 impl Layer for Router {
     fn has_room(&self, session: &Session) -> bool {
         Router::has_room(self, session)
@@ -106,9 +102,6 @@ impl Router {
             _ if op.is_about_layout() || op.width() > 1 && !matches!(op, Op::Txn { .. }) => {
                 self.submit_slowly(session, &command, token)
             }
-            _ if op.steps().any(|step| step.needs_format_5()) => {
-                self.submit_slowly(session, &command, token)
-            }
             _ => self.submit_encoded(session, op.route(), op.is_read(), &command, token),
         };
         self.command = command;
@@ -116,7 +109,7 @@ impl Router {
     }
 
     /// For a caller that has encoded the operation, and knows its [`Op::route`] and
-    /// [`Op::is_read`]. It must be a `txn` or one position wide, not about the layout, and known in format 4.
+    /// [`Op::is_read`]. It must be a `txn` or one position wide, and not about the layout.
     #[inline]
     pub fn submit_encoded(
         &mut self,
@@ -169,9 +162,7 @@ impl Router {
             self.on_diverted(diverted);
         }
         while let Some((token, command)) = self.fresh.pop() {
-            let needs_stand_in = may_need_stand_in(op_of(&command), || session.format());
             let operation = Operation::encoded(command, now + session.options().timeout);
-            let operation = if needs_stand_in { operation.with_stand_in() } else { operation };
             let index = self.insert(token, operation.rerouting(self.reroutes));
             self.ready.push_back(index);
         }

@@ -74,6 +74,8 @@ pub enum Error {
          use the release that made it"
     )]
     UnknownVersion { name: String, found: u32, known: u32 },
+    #[error("{name} is in {other}")]
+    OtherDraft { name: String, other: gridlog_protocol::OtherDraft },
     #[error("the backup {0}; restore it with the program that was built with that machine")]
     OtherMachine(MachineMismatch),
     #[error(

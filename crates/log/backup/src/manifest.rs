@@ -9,8 +9,8 @@ use gridlog_protocol::membership::{Healing, HealingDelays};
 use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
-    ClusterSettings, Formats, Generation, LogFormat, MachineId, MachineMismatch, Membership,
-    ShardId, ShardMap, Slot, codec, log_format,
+    ClusterSettings, Draft, Generation, LogFormat, MachineId, MachineMismatch, Membership, ShardId,
+    ShardMap, Slot, codec, log_format,
 };
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
@@ -109,6 +109,8 @@ pub(crate) struct FileCopy {
 #[derive(Serialize, Deserialize)]
 struct Sealed<T> {
     version: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    draft: Option<Draft>,
     checksum: String,
     backup: T,
     /// Release 0.2.0 ignores a field here, but would take a new one in `backup` for damage.
@@ -121,11 +123,13 @@ struct SealedHealing {
     state: Healing,
 }
 
-/// The one field that every version of the manifest has. It is read first, so that an unknown
-/// version is reported as such and not as damage.
+/// What every version of the manifest has. It is read first, so that an unknown version or draft is
+/// reported as such and not as damage.
 #[derive(Deserialize)]
 struct Versioned {
     version: u32,
+    #[serde(default)]
+    draft: Draft,
 }
 
 impl Manifest {
@@ -134,9 +138,12 @@ impl Manifest {
         let text = place.get(NAME).await?.ok_or_else(|| Error::NoManifest(name.clone()))?;
         let damaged = |fault: String| Error::Damaged { name: name.clone(), fault };
         let unreadable = |error| damaged(format!("cannot be read ({error})"));
-        let Versioned { version } = serde_json::from_slice(&text).map_err(unreadable)?;
+        let Versioned { version, draft } = serde_json::from_slice(&text).map_err(unreadable)?;
         if !(OLDEST_VERSION..=VERSION).contains(&version) {
             return Err(Error::UnknownVersion { name, found: version, known: VERSION });
+        }
+        if let Err(other) = draft.check(LogFormat(version as u8)) {
+            return Err(Error::OtherDraft { name, other });
         }
         let sealed: Sealed<Manifest> = serde_json::from_slice(&text).map_err(unreadable)?;
         let is_altered = |it: &SealedHealing| it.checksum != checksum(&codec::encode(&it.state));
@@ -154,8 +161,9 @@ impl Manifest {
     pub(crate) async fn write(&self, place: &Place) -> Result<(), Error> {
         let seal = |state| SealedHealing { checksum: checksum(&codec::encode(&state)), state };
         let (healing, checksum) = (self.healing.clone().map(seal), checksum(&codec::encode(self)));
-        let version = self.format.max(Formats::SERVED.oldest).0.into();
-        let sealed = Sealed { version, checksum, backup: self, healing };
+        let version = self.format.max(LogFormat::V4).0.into();
+        let sealed =
+            Sealed { version, draft: Draft::of(self.format), checksum, backup: self, healing };
         let text = serde_json::to_vec_pretty(&sealed).expect("it is plain data");
         if place.create(NAME, text).await? {
             return Ok(());

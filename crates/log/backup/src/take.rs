@@ -54,7 +54,7 @@ impl<'a> Plan<'a> {
             id: self.id_in_hex(),
             slot,
             taken_ms: taken.as_millis() as u64,
-            release: env!("CARGO_PKG_VERSION").into(),
+            release: gridlog_protocol::version(),
             config: self.config.to_toml(),
             shards,
             settings: Some(membership.settings),

@@ -25,7 +25,7 @@ pub mod work;
 
 pub use ids::{NodeId, PartitionId, Position};
 pub use locks::{KeyRange, Locks};
-pub use log_format::{Formats, LogFormat};
+pub use log_format::{Draft, Formats, LogFormat, OtherDraft};
 pub use machine_id::{BadMachineName, MachineId, MachineMismatch};
 pub use moment::{Growth, Moment};
 pub use parts::Participant;

@@ -18,7 +18,7 @@ impl LogFormat {
     pub const V2: LogFormat = LogFormat(2);
     /// The development build `766c1b1c`. Its log is replayed up to the slot that raises the format.
     pub const V3: LogFormat = LogFormat(3);
-    /// Release 0.2.
+    /// Release 0.2. It too is only replayed.
     pub const V4: LogFormat = LogFormat(4);
     /// Release 0.3.
     pub const V5: LogFormat = LogFormat(5);
@@ -49,6 +49,45 @@ impl fmt::Display for LogFormat {
     }
 }
 
+/// Which draft of format 6 a build has. Builds between two releases may lay that format out differently,
+/// so folders, backups, memberships and the handshake name the draft beside the format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draft(pub u8);
+
+impl Draft {
+    /// Raise this with each change to what format 6 stores, sends or does, until it is released.
+    pub const OURS: Draft = Draft(1);
+
+    /// The draft in which this build writes `format`. Earlier formats have no drafts.
+    pub fn of(format: LogFormat) -> Option<Draft> {
+        (format >= LogFormat::V6).then_some(Draft::OURS)
+    }
+
+    /// Whether this build can use what a build of this draft has stored or sent in `format`.
+    pub fn check(self, format: LogFormat) -> Result<(), OtherDraft> {
+        if Draft::of(format).is_none_or(|ours| ours == self) {
+            Ok(())
+        } else {
+            Err(OtherDraft(self))
+        }
+    }
+}
+
+impl fmt::Display for Draft {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Worded to follow "it is in".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "another draft of log format 6: draft {0}, and this program has draft {ours}; run a build of \
+     draft {0}",
+    ours = Draft::OURS
+)]
+pub struct OtherDraft(pub Draft);
+
 /// The formats in which a build can serve clients and talk to other nodes, from `oldest` to `newest`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formats {
@@ -57,8 +96,8 @@ pub struct Formats {
 }
 
 impl Formats {
-    /// Those of this build. It also replays format 3, but raises that before it serves.
-    pub const SERVED: Formats = Formats { oldest: LogFormat::V4, newest: LogFormat::LATEST };
+    /// Those of this build. It also replays formats 3 and 4, but raises those to 5 before it serves.
+    pub const SERVED: Formats = Formats { oldest: LogFormat::V5, newest: LogFormat::LATEST };
 
     pub const fn only(format: LogFormat) -> Formats {
         Formats { oldest: format, newest: format }
@@ -75,7 +114,7 @@ impl Default for Formats {
     }
 }
 
-/// Such as `format 4` or `formats 4 to 5`.
+/// Such as `format 5` or `formats 5 to 6`.
 impl fmt::Display for Formats {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.oldest == self.newest {

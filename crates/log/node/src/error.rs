@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use gridlog_cluster::ConfigError;
-use gridlog_protocol::{Formats, LogFormat, LogId, MachineMismatch, Slot};
+use gridlog_protocol::{Formats, LogFormat, LogId, MachineMismatch, OtherDraft, Slot};
 use gridlog_storage::{DataDirError, VoteLogError};
 use gridlog_transport::tls::TlsError;
 
@@ -41,6 +41,12 @@ pub enum NodeError {
          so the earlier release can still run on it"
     )]
     OldReleaseRuns(String),
+    #[error(
+        "{0} still runs the earlier release, in log format 4, which this program does not serve. Run \
+         `gridlog upgrade finish` under release 0.3.0 first, or stop every node before you start any \
+         with this program (see docs/upgrading.md). The folder is unchanged"
+    )]
+    Format4Runs(String),
     #[error(
         "will not format {name}: {evidence}. Formatting it could lose acknowledged writes. \
          Start it without formatting, and it will copy what it needs from its peers"
@@ -104,6 +110,8 @@ pub enum NodeError {
         ours = Formats::SERVED
     )]
     Outdated(LogFormat),
+    #[error("the cluster is in {0}, which can use this folder as it is")]
+    OtherDraft(OtherDraft),
     #[error(
         "cannot mark the data folder with the log's new format: {0}; mend the disk or make room"
     )]

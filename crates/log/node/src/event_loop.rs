@@ -8,8 +8,9 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant, SystemTime};
 
 use gridlog_protocol::disk::{DiskEvent, ResumeRecord};
+use gridlog_protocol::membership::Unserved;
 use gridlog_protocol::wire::message::Message;
-use gridlog_protocol::{Effect, LogFormat, Member, Membership, Stage, Time};
+use gridlog_protocol::{Effect, Member, Membership, OtherDraft, Stage, Time};
 use gridlog_replica::Threaded;
 use gridlog_storage::{Location, VoteLogError};
 use gridlog_transport::Endpoint;
@@ -229,7 +230,7 @@ impl EventLoop {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send(to, envelope) => {
-                    for first in self.edge.own_clients.ahead_of(&envelope, to, &self.edge.host.cx) {
+                    for first in self.edge.own_clients.ahead_of(&envelope, to) {
                         self.endpoint.send(to, &first);
                     }
                     self.edge.heartbeats.on_sent(to);
@@ -261,7 +262,8 @@ impl EventLoop {
     fn follow_format(&mut self) -> Result<(), NodeError> {
         let host = &self.edge.host;
         match host.unserved_format {
-            Some(format) => Err(NodeError::Outdated(format)),
+            Some(Unserved::Format(format)) => Err(NodeError::Outdated(format)),
+            Some(Unserved::Draft(draft)) => Err(NodeError::OtherDraft(OtherDraft(draft))),
             None if self.votes.is_none() && self.executor.is_none() => Ok(()),
             None => self.cache.raise_format(&host.cx).map_err(NodeError::Unmarked),
         }
@@ -273,8 +275,7 @@ impl EventLoop {
 
     /// Once its acceptor votes, a folder stops counting as a copy, and needs no votes that were set aside.
     fn tidy_after_catching_up(&mut self) {
-        let host = &self.edge.host;
-        let is_due = host.voter_in().is_some() && host.cx.membership.format >= LogFormat::V5;
+        let is_due = self.edge.host.voter_in().is_some();
         if is_due && !std::mem::replace(&mut self.has_caught_up, true) {
             self.unsaved_location.take().into_iter().for_each(|it| self.cache.keep_location(it));
             self.cache.discard_reverted_votes();

@@ -75,7 +75,7 @@ impl Page<'_> {
             ("gridlog_build_info", "The release, and the log formats that it serves.");
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
         let labels = [
-            ("version", env!("CARGO_PKG_VERSION")),
+            ("version", &gridlog_protocol::version()),
             ("oldest_format", &Formats::SERVED.oldest.to_string()),
             ("newest_format", &Formats::SERVED.newest.to_string()),
         ];

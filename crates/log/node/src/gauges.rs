@@ -21,7 +21,7 @@ impl Gauges {
     }
 
     pub fn read(&self, status: &mut ProcessStatus) {
-        env!("CARGO_PKG_VERSION").clone_into(&mut status.version);
+        status.version = gridlog_protocol::version();
         status.pid = std::process::id();
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
         status.cpu_ms = cpu_time(ClockId::ProcessCPUTime).as_millis() as u64;

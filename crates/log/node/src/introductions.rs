@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::confinement::Introduced;
 use gridlog_protocol::wire::message::{Envelope, Message, ToProxy, ToReplica};
-use gridlog_protocol::{ConnId, Context, LogFormat, NodeId, Role, codec};
+use gridlog_protocol::{ConnId, Context, NodeId, Role, codec};
 use gridlog_transport::tls::{Introduction, Peer, RulesVersion, Tls, VERIFICATIONS_PER_ROUND};
 
 /// A sidecar's side.
@@ -71,18 +71,12 @@ impl OwnClients {
 
     /// What must go to that server before `next`.
     #[inline]
-    pub fn ahead_of(
-        &mut self,
-        next: &Envelope,
-        server: NodeId,
-        cx: &Context,
-    ) -> impl Iterator<Item = Envelope> {
+    pub fn ahead_of(&mut self, next: &Envelope, server: NodeId) -> impl Iterator<Item = Envelope> {
         let has_requests = matches!(
             next.message,
             Message::Proxy(ToProxy::Submit { .. }) | Message::Replica(ToReplica::Read { .. })
         );
-        let is_due =
-            !self.by_number.is_empty() && has_requests && cx.membership.format >= LogFormat::V5;
+        let is_due = !self.by_number.is_empty() && has_requests;
         let first = is_due.then(|| self.unsent.insert(server, self.next_number).unwrap_or(0));
         let (log, epoch, all) = (next.log, next.epoch, &self.by_number);
         let clients = first.into_iter().flat_map(|first| all.range(first..));

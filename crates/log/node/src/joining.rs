@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
-use gridlog_protocol::{LogFormat, Membership, NodeId, Readdressing, Role};
+use gridlog_protocol::wire::status::Status;
+use gridlog_protocol::{Formats, LogFormat, Membership, NodeId, Readdressing, Role};
 use gridlog_storage::DataDir;
 use gridlog_transport::handshake::WireError;
 use gridlog_transport::tls::Tls;
@@ -60,22 +61,45 @@ pub fn saved_membership(config: &Config, folder: &Path) -> Option<Arc<Membership
     Some(config.readdressing(before.as_ref().unwrap_or(&config.first)).apply(cached.into()))
 }
 
-/// Opening the earlier release's folder closes it to that release for good, and this one cannot talk to it.
-/// So an operator who upgrades one machine at a time is stopped while there is still a way back.
+/// Refuses to join a log of a format that this release only replays, while a node of an earlier release
+/// runs. Opening the folder closes it to releases before 0.3, and this release's leader would raise the
+/// format unasked. So an operator who upgrades one machine at a time is stopped while there is a way back.
 pub async fn check_old_release_has_stopped(
     config: &Config,
     folder: &Path,
     tls: Option<&Tls>,
 ) -> Result<(), NodeError> {
-    let cluster = Cluster::with_tls(config, tls.cloned());
-    // No node of that release will tell this one of later members.
-    if let Some(saved) = saved_membership(config, folder) {
-        cluster.directory().learn(saved);
+    let is_served = |membership: &Membership| membership.format >= Formats::SERVED.oldest;
+    let known = saved_membership(config, folder).unwrap_or_else(|| config.membership());
+    if is_served(&known) {
+        return Ok(());
     }
-    let survey = admin::status(&cluster).await;
-    let mut nodes = survey.into_iter().flat_map(|survey| survey.nodes.into_values());
-    let old = nodes.find(|it| matches!(it.status, Err(admin::Error::Wire(WireError::Version(_)))));
-    old.map_or(Ok(()), |old| Err(NodeError::OldReleaseRuns(old.member.name)))
+    let cluster = Cluster::with_tls(config, tls.cloned());
+    // A node that cannot talk to this one will not tell it of later members.
+    cluster.directory().learn(known);
+    let is_old = |answer: &Result<Status, admin::Error>| match answer {
+        Ok(Status { formats, .. }) | Err(admin::Error::Wire(WireError::Formats(formats))) => {
+            formats.oldest < Formats::SERVED.oldest
+        }
+        Err(error) => matches!(error, admin::Error::Wire(WireError::Version(_))),
+    };
+    let (name, format) = match admin::status(&cluster).await {
+        Ok(survey) if !is_served(&survey.membership) => {
+            let old = survey.nodes.into_values().find(|it| is_old(&it.status));
+            (old.map(|it| it.member.name), survey.membership.format)
+        }
+        Err(admin::Error::Wire(WireError::Formats(formats)))
+            if formats.newest < Formats::SERVED.oldest =>
+        {
+            (Some("a node".into()), formats.newest)
+        }
+        _ => return Ok(()),
+    };
+    match name {
+        None => Ok(()),
+        Some(name) if format == LogFormat::V4 => Err(NodeError::Format4Runs(name)),
+        Some(name) => Err(NodeError::OldReleaseRuns(name)),
+    }
 }
 
 /// Corrects `membership` by the addresses that have been changed in the configuration, and caches that.

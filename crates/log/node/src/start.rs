@@ -46,13 +46,11 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     // The handler outlives this stream. systemd would take death by SIGHUP for a planned stop.
     _ = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     let tls = load_certificate(config, &options.name)?;
-    if DataDir::is_of_former_format(&options.data) {
-        runtime.block_on(joining::check_old_release_has_stopped(
-            config,
-            &options.data,
-            tls.as_ref(),
-        ))?;
-    }
+    runtime.block_on(joining::check_old_release_has_stopped(
+        config,
+        &options.data,
+        tls.as_ref(),
+    ))?;
     let dir = DataDir::open(&options.data, &options.identity(config))?;
     let (me, membership) = joining::join(config, &options.name, &dir, tls.as_ref(), &runtime)?;
     let member = &membership.nodes[&me];

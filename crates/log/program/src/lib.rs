@@ -26,7 +26,7 @@ use std::process::ExitCode;
 
 use clap::{Args, FromArgMatches, Subcommand};
 use gridlog_node::NodeError;
-use gridlog_protocol::{Formats, StateMachine};
+use gridlog_protocol::{Draft, Formats, StateMachine};
 
 use crate::commands::Command;
 pub use crate::common::ConfigPath;
@@ -38,9 +38,9 @@ pub fn main<S: StateMachine>() -> ExitCode {
     Program::new(Machine::of::<S>()).main::<NoCommands>()
 }
 
-/// The version of gridlog and the log formats that it serves, such as `0.2.0 (log format 4)`.
+/// The version of gridlog and the log formats that it serves, such as `0.3.0 (log formats 5 to 6, draft 1)`.
 pub fn release() -> String {
-    format!("{} (log {})", env!("CARGO_PKG_VERSION"), Formats::SERVED)
+    format!("{} (log {}, draft {})", env!("CARGO_PKG_VERSION"), Formats::SERVED, Draft::OURS)
 }
 
 /// A program's own commands, which `--help` lists after those of the log.

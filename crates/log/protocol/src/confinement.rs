@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::access::{Credentials, Gate, Rights};
 use crate::wire::record::Record;
 use crate::wire::value::Query;
-use crate::{Context, LogFormat, Member, Membership, NodeId, Note, Principal, Route, codec};
+use crate::{Context, Member, Membership, NodeId, Note, Principal, Route, codec};
 
 /// The clients that have proved to have called each sidecar. The driver checks the proofs.
 #[derive(Debug, Default)]
@@ -106,7 +106,7 @@ impl Context {
         node: NodeId,
     ) -> Option<&BTreeMap<Principal, Vec<Rights>>> {
         static NOBODY: Clients = Clients { rights: BTreeMap::new(), gateways: 0 };
-        let all = self.introduced.as_ref().filter(|_| self.membership.format >= LogFormat::V5)?;
+        let all = self.introduced.as_ref()?;
         if self.membership.nodes.get(&node).is_some_and(Member::is_trusted) {
             return None;
         }

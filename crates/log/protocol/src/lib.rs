@@ -74,9 +74,9 @@ pub use genesis::GenesisHash;
 pub use grid::Grid;
 pub use gridlog_flow::{Cost, Time};
 pub use gridlog_machine::{
-    Formats, Growth, LogFormat, MAX_PARTICIPANTS, MachineId, MachineMismatch, Moment, NodeId,
-    Participant, Participants, PartitionId, Position, Reading, Route, StateMachine, alteration,
-    codec, transact_without_log, uneven,
+    Draft, Formats, Growth, LogFormat, MAX_PARTICIPANTS, MachineId, MachineMismatch, Moment,
+    NodeId, OtherDraft, Participant, Participants, PartitionId, Position, Reading, Route,
+    StateMachine, alteration, codec, transact_without_log, uneven,
 };
 pub use host::{Host, ReplicaContext, ReplicaRole, Served};
 pub use ids::*;
@@ -90,3 +90,9 @@ pub use placement::{PartitionSet, Placement, ShardMap};
 pub use readdressing::Readdressing;
 pub use request_counters::RequestCounters;
 pub use settings::Settings;
+
+/// This build's version as nodes report it, such as `0.3.0+format6.draft1`. Builds between two releases
+/// keep the earlier one's number, and the rest tells them from it.
+pub fn version() -> String {
+    format!("{}+format{}.draft{}", env!("CARGO_PKG_VERSION"), LogFormat::V6, Draft::OURS)
+}

@@ -2,6 +2,8 @@
 
 mod copies;
 pub(crate) mod encoding;
+
+pub use encoding::Unserved;
 mod fault_sets;
 mod flags;
 mod former_names;
@@ -82,11 +84,17 @@ pub struct Member {
 pub struct Membership {
     /// The format of the slots that this membership governs.
     #[serde(default = "LogFormat::unnumbered", skip_serializing_if = "LogFormat::is_unnumbered")]
-    #[serde(deserialize_with = "encoding::in_text_only")]
+    #[serde(
+        serialize_with = "encoding::to_text_only",
+        deserialize_with = "encoding::in_text_only"
+    )]
     pub format: LogFormat,
     /// The log in which it was chosen. The first membership comes before the log, and has none.
     /// Filled in by the leader.
-    #[serde(deserialize_with = "encoding::in_text_only")]
+    #[serde(
+        serialize_with = "encoding::to_text_only",
+        deserialize_with = "encoding::in_text_only"
+    )]
     pub log: Option<LogId>,
     pub epoch: Epoch,
     /// The slot that holds this membership. It governs the slots after it.

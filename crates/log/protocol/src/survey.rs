@@ -17,9 +17,7 @@ pub(crate) use self::download::{Download, MAX_OPEN_FETCHES, ReadAhead};
 use crate::timeouts::listing_retry;
 use crate::wire::message::{Listing, Message, ToAcceptor};
 use crate::wire::vote::VoteHeader;
-use crate::{
-    Ballot, Context, Grid, Incarnation, LogFormat, Mark, NodeId, Role, Slot, Ticket, Time,
-};
+use crate::{Ballot, Context, Grid, Incarnation, Mark, NodeId, Role, Slot, Ticket, Time};
 
 /// Whose listing counts.
 #[derive(Clone, Copy, PartialEq)]
@@ -234,9 +232,8 @@ pub(crate) fn fetch_whole(
     (asker, ticket): (Role, Ticket),
     slots: Vec<Slot>,
     is_to_holder: bool,
-    cx: &Context,
 ) -> ToAcceptor {
-    match is_to_holder || cx.membership.format < LogFormat::V5 {
+    match is_to_holder {
         true => ToAcceptor::Fetch { asker, ticket, slots, shard: None },
         false => ToAcceptor::FetchChecked { asker, ticket, slots },
     }

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use gridlog_protocol::{
-    BackupPlaces, ClusterId, Formats, GenesisHash, LogFormat, MachineId, MachineMismatch,
-    Membership,
+    BackupPlaces, ClusterId, Draft, Formats, GenesisHash, LogFormat, MachineId, MachineMismatch,
+    Membership, OtherDraft,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,12 +27,24 @@ const LOCATION_FILE: &str = "location";
 const LOCATION: Format = Format { kind: *b"location", version: 1 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
 const DEBRIS: [&str; 3] = ["lost+found", "identity.draft", "copy-of-identity.draft"];
+/// The draft is in the identity's version, so that the file keeps its length when a full disk is marked.
+const DRAFTS_PER_FORMAT: u32 = 100;
 
 /// The identity's version is the latest log format of which the folder may hold anything. An earlier
 /// release would take later records for damage, so the version is raised before any is written, and
 /// that release then refuses the folder.
-const fn identity_in(format: LogFormat) -> Format {
-    Format { kind: *b"identity", version: format.0 as u32 }
+fn identity_in(format: LogFormat) -> Format {
+    let number = u32::from(format.0);
+    let with_draft = |draft: Draft| number * DRAFTS_PER_FORMAT + u32::from(draft.0);
+    Format { kind: *b"identity", version: Draft::of(format).map_or(number, with_draft) }
+}
+
+/// The format and the draft that an identity's version stands for. 601 is draft 1 of format 6.
+fn format_and_draft_of(version: u32) -> (u32, Draft) {
+    match version < DRAFTS_PER_FORMAT {
+        true => (version, Draft::default()),
+        false => (version / DRAFTS_PER_FORMAT, Draft((version % DRAFTS_PER_FORMAT) as u8)),
+    }
 }
 
 /// The log format that an identity file names, if this release opens such folders.
@@ -102,6 +114,8 @@ pub enum Refusal {
         latest = LogFormat::LATEST
     )]
     LaterRelease(u32),
+    #[error("it is in {0}")]
+    OtherDraft(OtherDraft),
     #[error(
         "its identity file is unreadable ({0}), and so is the copy; move the folder aside, and \
          the node will catch up"
@@ -113,12 +127,11 @@ pub enum Refusal {
 
 impl From<BadFrame> for Refusal {
     fn from(bad: BadFrame) -> Refusal {
-        match bad {
-            BadFrame::UnknownVersion { found, known } if found < known => {
-                Refusal::EarlierRelease(found)
-            }
-            BadFrame::UnknownVersion { found, .. } => Refusal::LaterRelease(found),
-            _ => Refusal::BadIdentity(bad),
+        let BadFrame::UnknownVersion { found, .. } = bad else { return Refusal::BadIdentity(bad) };
+        match format_and_draft_of(found) {
+            (format, _) if format > LogFormat::LATEST.0.into() => Refusal::LaterRelease(format),
+            (format, _) if format < LogFormat::V3.0.into() => Refusal::EarlierRelease(format),
+            (_, draft) => Refusal::OtherDraft(OtherDraft(draft)),
         }
     }
 }
@@ -138,11 +151,6 @@ impl DataDir {
     /// release. Takes no lock and writes nothing.
     pub fn is_claimed(path: &Path) -> bool {
         [IDENTITY_FILE, IDENTITY_COPY_FILE].iter().any(|name| path.join(name).exists())
-    }
-
-    /// Whether the folder is still as the previous format's release left it. Takes no lock and writes nothing.
-    pub fn is_of_former_format(path: &Path) -> bool {
-        fs::read(path.join(IDENTITY_FILE)).is_ok_and(|it| format_of(&it) == Some(LogFormat::V3))
     }
 
     /// Whose folder this is, if it has a readable identity. Takes no lock and writes nothing.

@@ -5,11 +5,15 @@
 //! need not wait for the reply: frames may follow the greeting at once.
 //!
 //! The frame ends with the [`Formats`] in which its sender serves. Messages are laid out as the log's
-//! format says, so two releases can talk if they have a format in common.
+//! format says, so two releases can talk if they have a format in common. A caller that serves format 6
+//! is also told the listener's [`Edition`], and leaves a log of another [`Draft`] alone.
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
-use gridlog_protocol::{ClusterId, Formats, GenesisHash, MachineId, MachineMismatch, NodeId};
+use gridlog_protocol::{
+    ClusterId, Draft, Formats, GenesisHash, LogFormat, MachineId, MachineMismatch, NodeId,
+    OtherDraft,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +69,28 @@ pub struct Identity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply(pub Result<Identity, Rejection>);
 
+/// What follows the formats in a reply. Release 0.3 would take it for damage, so it is not sent one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edition {
+    /// The log's format, as far as the listener knows.
+    pub format: LogFormat,
+    /// That of the listener's build, whatever the log's format.
+    pub draft: Draft,
+}
+
+impl Edition {
+    /// What a listener tells a caller that serves these formats.
+    pub fn for_caller(format: LogFormat, caller: Formats) -> Option<Edition> {
+        Draft::of(caller.newest).map(|draft| Edition { format, draft })
+    }
+}
+
+/// The end of a greeting or a reply.
+pub(crate) struct Trailer {
+    pub formats: Formats,
+    pub edition: Option<Edition>,
+}
+
 /// Worded for the caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
@@ -103,6 +129,8 @@ pub enum WireError {
         ours = Formats::SERVED
     )]
     Formats(Formats),
+    #[error("the cluster is in {0}")]
+    OtherDraft(#[from] OtherDraft),
     #[error(transparent)]
     Rejected(#[from] Rejection),
     #[error(transparent)]
@@ -117,7 +145,7 @@ impl Greeting {
     }
 
     pub fn append(&self, out: &mut Vec<u8>) {
-        append(self, out);
+        append(self, None, out);
     }
 
     /// Takes a greeting off the front of `bytes`, if all of it is there.
@@ -148,7 +176,11 @@ impl Greeting {
 
 impl Reply {
     pub fn append(&self, out: &mut Vec<u8>) {
-        append(self, out);
+        append(self, None, out);
+    }
+
+    pub fn append_with(&self, edition: Option<Edition>, out: &mut Vec<u8>) {
+        append(self, edition, out);
     }
 
     /// Takes a reply off the front of `bytes`, if all of it is there.
@@ -157,20 +189,22 @@ impl Reply {
     }
 }
 
-fn append(body: &impl Serialize, out: &mut Vec<u8>) {
+fn append(body: &impl Serialize, edition: Option<Edition>, out: &mut Vec<u8>) {
     out.extend_from_slice(&MAGIC);
     out.extend_from_slice(&WIRE_VERSION.to_le_bytes());
-    frame::append(&codec::encode(&(body, Formats::SERVED)), out);
+    let mut bytes = codec::encode(&(body, Formats::SERVED));
+    edition.iter().for_each(|it| codec::append(it, &mut bytes));
+    frame::append(&bytes, out);
 }
 
 fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, WireError> {
-    Ok(take_with_formats(bytes)?.map(|(body, _)| body))
+    Ok(take_with_trailer(bytes)?.map(|(body, _)| body))
 }
 
-/// Takes a greeting or a reply, and the formats that its sender serves.
-pub(crate) fn take_with_formats<T: DeserializeOwned>(
+/// Takes a greeting or a reply, and what its sender says of its build.
+pub(crate) fn take_with_trailer<T: DeserializeOwned>(
     bytes: &mut &[u8],
-) -> Result<Option<(T, Formats)>, WireError> {
+) -> Result<Option<(T, Trailer)>, WireError> {
     if bytes.first().is_some_and(|first| TLS_RECORDS.contains(first)) {
         return Err(WireError::UnexpectedTls);
     }
@@ -183,20 +217,21 @@ pub(crate) fn take_with_formats<T: DeserializeOwned>(
     if version != WIRE_VERSION {
         return Err(WireError::Version(version));
     }
-    let Some(body) = frame::take(&mut rest, MAX_BODY_BYTES)? else { return Ok(None) };
+    let Some(mut frame) = frame::take(&mut rest, MAX_BODY_BYTES)? else { return Ok(None) };
     *bytes = rest;
-    let (body, formats) = codec::decode(body)?;
-    if Formats::SERVED.overlaps(formats) {
-        Ok(Some((body, formats)))
-    } else {
-        Err(WireError::Formats(formats))
+    let (body, formats) = codec::take(&mut frame)?;
+    if !Formats::SERVED.overlaps(formats) {
+        return Err(WireError::Formats(formats));
     }
+    let edition = (!frame.is_empty()).then(|| codec::decode(frame)).transpose()?;
+    Ok(Some((body, Trailer { formats, edition })))
 }
 
 /// The caller's reading half of a connection: the reply, and then frames.
 #[derive(Debug)]
 pub struct CallerReader {
     listener: Option<Identity>,
+    draft: Option<Draft>,
     partial_reply: Vec<u8>,
     frames: Deframer,
 }
@@ -204,7 +239,7 @@ pub struct CallerReader {
 impl Default for CallerReader {
     fn default() -> CallerReader {
         let frames = Deframer::checking_lengths(MAX_NODE_FRAME_BYTES);
-        CallerReader { listener: None, partial_reply: Vec::new(), frames }
+        CallerReader { listener: None, draft: None, partial_reply: Vec::new(), frames }
     }
 }
 
@@ -212,6 +247,11 @@ impl CallerReader {
     /// Who has accepted the connection, once the reply is in.
     pub fn listener(&self) -> Option<Identity> {
         self.listener
+    }
+
+    /// The draft of the listener's build, once the reply is in. Release 0.3 has none.
+    pub fn draft(&self) -> Option<Draft> {
+        self.draft
     }
 
     /// Whether a part of a frame has arrived, and its rest has not.
@@ -241,11 +281,12 @@ impl CallerReader {
         let mut held = std::mem::take(&mut self.partial_reply);
         held.extend_from_slice(bytes);
         let mut rest = &held[..];
-        match Reply::take(&mut rest)? {
-            Some(Reply(outcome)) => {
+        match take_with_trailer(&mut rest)? {
+            Some((Reply(outcome), Trailer { edition, .. })) => {
                 let listener = outcome?;
                 check(listener)?;
-                self.listener = Some(listener);
+                edition.map_or(Ok(()), |it| it.draft.check(it.format))?;
+                (self.listener, self.draft) = (Some(listener), edition.map(|it| it.draft));
                 self.frames.feed(rest, on_frame)
             }
             None => {

@@ -44,8 +44,6 @@ use crate::{Call, Failure, Identity};
 pub struct Operation {
     /// The encoded operation and its options.
     command: Vec<u8>,
-    /// The true command, while `command` is its [stand-in](api::Options::as_stand_in).
-    withheld: Option<Vec<u8>>,
     /// Whether `command` says [how much it locks](api::Options::locking_at).
     has_lock_depth: bool,
     number: Option<CallerNumber>,
@@ -158,7 +156,6 @@ impl Operation {
     pub(super) fn encoded(command: Vec<u8>, deadline: Time) -> Operation {
         Operation {
             command,
-            withheld: None,
             has_lock_depth: false,
             number: None,
             limits: Limits::default(),

@@ -1,6 +1,6 @@
 //! What an operation does about each reply that is not its outcome.
 
-use gridlog_metadata::api::{Op, Options, Redirect, Reply, Txn, decode_command, partition_of};
+use gridlog_metadata::api::{Op, Options, Redirect, Reply, decode_command, partition_of};
 use gridlog_protocol::{MAX_PARTICIPANTS, Participants, PartitionId, codec};
 
 use super::tasks::Task;
@@ -37,9 +37,8 @@ impl Operation {
                 }
             }
             Redirect::KeepsTrash => self.on_keeps_trash(),
-            Redirect::NeedsTrueCommand => {
-                self.withheld.take().into_iter().for_each(|command| self.command = command);
-            }
+            // Only clients of release 0.3 send stand-ins.
+            Redirect::NeedsTrueCommand => self.finish(Err(Failure::Invalid)),
             Redirect::NeedsLockAt { depth } => self.lock_at(depth),
             Redirect::Moved => self.on_moved(),
             Redirect::Paused => self.needs.transaction = true,
@@ -50,19 +49,6 @@ impl Operation {
             }
             Redirect::TableFull | Redirect::TooLarge => self.finish(Err(Failure::Overloaded)),
         }
-    }
-
-    /// Sends a [stand-in](Options::as_stand_in) first, for a log that may still be of format 4.
-    pub(crate) fn with_stand_in(mut self) -> Operation {
-        let (op, options) = decode_command(&self.command).expect("it has just been encoded");
-        let steps = Txn::from_iter(
-            op.steps().map(|it| if it.needs_format_5() { it.general() } else { it }),
-        );
-        let mut stand_in =
-            codec::encode(&if let Op::Txn { .. } = op { steps.op() } else { op.general() });
-        options.as_stand_in().append_to(&mut stand_in);
-        self.withheld = Some(std::mem::replace(&mut self.command, stand_in));
-        self
     }
 
     pub(super) fn note_redirect(&mut self, cache: &RouteCache, redirect: Redirect) {

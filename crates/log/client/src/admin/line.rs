@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::frontend::{Admin, Refusal, Request, Response};
-use gridlog_protocol::{Membership, NodeId, Tag, codec};
+use gridlog_protocol::{Draft, Membership, NodeId, Tag, codec};
 use gridlog_transport::frame;
-use gridlog_transport::handshake::{CallerReader, Greeting};
+use gridlog_transport::handshake::{CallerReader, Greeting, WireError};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{Error, PATIENCE};
@@ -52,6 +52,11 @@ impl Line {
         }
     }
 
+    /// That of the node's build, once it has answered.
+    pub fn draft(&self) -> Option<Draft> {
+        self.reader.draft()
+    }
+
     async fn send(&mut self, request: &Request<'_>) -> io::Result<()> {
         frame::append(&codec::encode(request), &mut self.buffer);
         self.stream.write_all(&self.buffer).await?;
@@ -73,6 +78,12 @@ impl Line {
             Ok(())
         })?;
         self.buffer.clear();
+        // The format may have risen since the handshake.
+        if let (Some(Ok(Response::Membership { membership, .. })), Some(draft)) =
+            (&answer, self.draft())
+        {
+            draft.check(membership.format).map_err(WireError::from)?;
+        }
         answer.transpose()
     }
 }

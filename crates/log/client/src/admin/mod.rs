@@ -17,7 +17,9 @@ use futures_util::stream::{self, StreamExt};
 use gridlog_protocol::wire::frontend::{Admin, Request, Response};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::status::Status;
-use gridlog_protocol::{BackupPlaces, LogFormat, Membership, NodeId, PartitionId, Route, Tag};
+use gridlog_protocol::{
+    BackupPlaces, Draft, LogFormat, Membership, NodeId, PartitionId, Route, Tag,
+};
 use gridlog_transport::handshake::{Rejection, WireError};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
@@ -65,13 +67,14 @@ pub enum Error {
 
 impl Error {
     /// Whether the node is of the caller's cluster, but has another state machine or starting state
-    /// than the caller's configuration, or serves no format that the caller does. Asking again will not help.
+    /// than the caller's configuration, or serves no format or draft that the caller does. Asking again will not help.
     pub fn is_mismatch(&self) -> bool {
         matches!(
             self,
             Error::Wire(
                 WireError::Rejected(Rejection::OtherMachine(_) | Rejection::OtherGenesis)
                     | WireError::Formats(_)
+                    | WireError::OtherDraft(_)
             )
         )
     }
@@ -207,6 +210,24 @@ pub async fn node_status(
         Response::Status { status, .. } => Ok(*status),
         _ => Err(Error::Unexpected),
     }
+}
+
+/// The draft of format 6 that each member's build has. One of release 0.3, or one that does not answer, is
+/// left out.
+pub async fn drafts(
+    cluster: &ClusterWith<impl Routes>,
+    membership: &Membership,
+) -> BTreeMap<NodeId, Draft> {
+    let ask = async |node: NodeId| {
+        let address = &membership.nodes[&node].address;
+        let mut line = Line::open(cluster, address, Some(node)).await.ok()?;
+        line.ask(&Request::Admin { tag: Tag(0), order: Admin::Status }).await.ok()?;
+        Some((node, line.draft()?))
+    };
+    let answers = stream::iter(membership.nodes.keys().copied())
+        .map(|node| tokio::time::timeout(PATIENCE * 5, ask(node)))
+        .buffer_unordered(SEEDS_AT_ONCE);
+    answers.collect::<Vec<_>>().await.into_iter().flatten().flatten().collect()
 }
 
 /// Some of the requests that a replica has lately executed for a partition.

@@ -92,8 +92,10 @@ pub async fn status_in_turns(
                 let informed = servers().filter(|(.., status)| status.epoch == latest);
                 let addresses: Vec<_> = informed.map(|(_, member, _)| &member.address).collect();
                 for address in addresses.into_iter().take(NODES_TO_TRY) {
-                    if membership_at(cluster, address).await.is_ok() {
-                        break;
+                    match membership_at(cluster, address).await {
+                        Ok(()) => break,
+                        Err(error) if error.is_mismatch() => return Err(error),
+                        Err(_) => {}
                     }
                 }
             }

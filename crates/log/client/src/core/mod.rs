@@ -223,7 +223,8 @@ impl Session {
         // Only a new link needs it, and all the sessions of a process share its reference count.
         let directory = reader.listener().is_none().then(|| self.steering.scout.directory.clone());
         let check = |listener| directory.map_or(Ok(()), |it| it.check_listener(listener));
-        let fed = reader.feed_checked(bytes, check, |frame| {
+        let mut membership = None;
+        let mut fed = reader.feed_checked(bytes, check, |frame| {
             has_frame_ended = true;
             self.requests.prefetch(frame);
             for response in codec::decode_each(frame) {
@@ -232,12 +233,21 @@ impl Session {
                 if let Response::Welcome { welcome, .. } = &response {
                     is_outdated |= self.steering.scout.is_outdated(welcome);
                 }
-                if !is_of_other_log && !is_outdated {
-                    self.on_response(now, id, response, &mut on_done);
+                match response {
+                    _ if is_of_other_log || is_outdated => {}
+                    Response::Membership { membership: it, .. } => _ = membership.get_or_insert(it),
+                    _ => self.on_response(now, id, response, &mut on_done),
                 }
             }
             Ok(())
         });
+        if let Some(membership) = membership {
+            // The format may have risen since the handshake.
+            match reader.draft().map_or(Ok(()), |draft| draft.check(membership.format)) {
+                Ok(()) => self.steering.scout.on_membership(id, membership),
+                Err(other) => fed = Err(other.into()),
+            }
+        }
         if let Some(began) = frame_began {
             let patience = self.requests.settings.patience;
             self.requests.long_answers.on_piece(began, !reader.is_within_frame(), patience, now);
@@ -378,10 +388,8 @@ impl Session {
                 self.requests.on_session_opened(tag, opened, now);
             }
             Response::Welcome { tag, welcome } => self.steering.on_welcome(id, tag, welcome, now),
-            Response::Membership { membership, .. } => {
-                self.steering.scout.on_membership(id, membership)
-            }
-            Response::Status { .. }
+            Response::Membership { .. }
+            | Response::Status { .. }
             | Response::Done { .. }
             | Response::InDoubt { .. }
             | Response::AuditTrail { .. }

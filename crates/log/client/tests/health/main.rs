@@ -13,7 +13,7 @@ use gridlog_protocol::wire::planner::{FailingVolume, PlannerStatus};
 use gridlog_protocol::wire::status::{
     AcceptorStatus, LeaderStatus, ReplicaStatus, RequestCounts, RevokedNames, StateHash, Status,
 };
-use gridlog_protocol::{Grid, Member, Membership, Placement, Role, ShardId, Slot};
+use gridlog_protocol::{Grid, LogFormat, Member, Membership, Placement, Role, ShardId, Slot};
 use strum::VariantArray;
 
 const LONG: Duration = Duration::from_secs(10);
@@ -513,6 +513,14 @@ fn a_node_that_lacks_a_revocation_is_a_trouble_whoever_else_has_it() {
     let mut reports = Reports::new();
     reports.0.revoked = one;
     assert!(reports.first_detail().contains("ca.pem"));
+}
+
+#[test]
+fn an_upgrade_is_called_unfinished_once_every_node_is_new() {
+    let mut reports = Reports::with(|it| it.format = LogFormat::V5);
+    reports.expect(Severity::Ok, &["upgrade_unfinished the log"]);
+    reports.status("replica-0-0").formats.newest = LogFormat::V5;
+    reports.expect_all_well();
 }
 
 #[test]

@@ -1,6 +1,8 @@
+use std::collections::BTreeMap;
+
 use anyhow::{Context, bail, ensure};
-use gridlog_log_client::admin::{NodeReport, Survey};
-use gridlog_protocol::{LogFormat, Membership};
+use gridlog_log_client::admin::{self, Survey};
+use gridlog_protocol::{Draft, Formats, LogFormat, Member, Membership, NodeId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::common::{ConfigPath, block_on, eprintln, say};
@@ -40,7 +42,8 @@ pub fn run(
             sleep(POLL).await;
             survey = operator.survey().await?.0;
         }
-        let raise = |next: &mut Membership| raise(next, LogFormat::LATEST, &survey);
+        let drafts = admin::drafts(&operator.cluster, &survey.membership).await;
+        let raise = |next: &mut Membership| raise(next, &survey, &drafts);
         say!("the log is in format {}", operator.change(raise).await?.format)?;
         if let Some(step) = after_upgrade
             && let Err(error) = finish_by(operator.deadline(), step(operator.cluster.clone())).await
@@ -62,7 +65,12 @@ async fn finish_by(
 
 /// A node that goes back to the old release after the survey exits when it hears of the new format. To the
 /// others it has then merely crashed, so this check protects only the cluster's redundancy.
-fn raise(next: &mut Membership, format: LogFormat, survey: &Survey) -> anyhow::Result<()> {
+fn raise(
+    next: &mut Membership,
+    survey: &Survey,
+    drafts: &BTreeMap<NodeId, Draft>,
+) -> anyhow::Result<()> {
+    let format = LogFormat::LATEST;
     let mut servers = survey.up().filter(|(_, member, _)| member.is_trusted());
     if let Some((_, member, status)) = servers.find(|(.., it)| it.formats.newest > format) {
         let (name, formats) = (&member.name, status.formats);
@@ -73,17 +81,31 @@ fn raise(next: &mut Membership, format: LogFormat, survey: &Survey) -> anyhow::R
     if next.format >= format {
         return Ok(());
     }
-    let (mut silent, mut older) = (Vec::new(), Vec::new());
-    for (id, member) in &next.nodes {
-        match survey.nodes.get(id) {
-            Some(NodeReport { status: Ok(status), .. }) if status.formats.newest >= format => {}
-            Some(NodeReport { status: Ok(_), .. }) => older.push(member.name.clone()),
-            _ => silent.push(member.name.clone()),
+    ensure!(
+        next.format >= Formats::SERVED.oldest,
+        "the log is in format {}, which this program does not serve; run `gridlog upgrade finish` \
+         under release 0.3.0 first",
+        next.format
+    );
+    let (mut silent, mut older, mut of_other_drafts) = (Vec::new(), Vec::new(), Vec::new());
+    for (id, Member { name, .. }) in &next.nodes {
+        match (survey.nodes.get(id).map(|it| &it.status), drafts.get(id)) {
+            (Some(Ok(status)), _) if status.formats.newest < format => older.push(name.clone()),
+            (Some(Ok(_)), Some(&Draft::OURS)) => {}
+            (Some(Ok(_)), Some(draft)) => of_other_drafts.push(format!("{name} has draft {draft}")),
+            _ => silent.push(name.clone()),
         }
     }
     if !older.is_empty() {
         bail!("{} cannot serve format {format}; upgrade those nodes first", some_of(&older));
     }
+    ensure!(
+        of_other_drafts.is_empty(),
+        "some nodes have another draft of log format 6 than this program's draft {}: {}; run one \
+         build on every node, and give this command with it",
+        Draft::OURS,
+        some_of(&of_other_drafts)
+    );
     ensure!(
         silent.is_empty(),
         "{} did not say which formats it serves; start or remove those nodes first",
@@ -95,14 +117,22 @@ fn raise(next: &mut Membership, format: LogFormat, survey: &Survey) -> anyhow::R
 
 #[cfg(test)]
 mod tests {
-    use gridlog_log_client::admin::Error;
+    use gridlog_log_client::admin::{Error, NodeReport};
+    use gridlog_protocol::testing;
     use gridlog_protocol::wire::status::Status;
-    use gridlog_protocol::{Formats, NodeId, testing};
 
     use super::*;
 
-    /// Raises format 3 to 4 in a cluster of two nodes, of which `p2` gives this answer.
     fn raise_beside(answer: Option<Result<Formats, Error>>) -> Result<LogFormat, String> {
+        raise_beside_draft(answer, Some(Draft::OURS))
+    }
+
+    /// Raises the format in a cluster of two nodes, of which `p2` gives this answer and has this draft.
+    fn raise_beside_draft(
+        answer: Option<Result<Formats, Error>>,
+        draft: Option<Draft>,
+    ) -> Result<LogFormat, String> {
+        let drafts = [Some((NodeId(1), Draft::OURS)), draft.map(|it| (NodeId(2), it))];
         let membership = testing::two_proxies().membership;
         let answers = [(NodeId(1), Some(Ok(Formats::SERVED))), (NodeId(2), answer)];
         let nodes = answers.into_iter().filter_map(|(id, answer)| {
@@ -110,9 +140,10 @@ mod tests {
             Some((id, NodeReport { member: membership.nodes[&id].clone(), status }))
         });
         let (nodes, revoked, stray_seeds) = (nodes.collect(), Default::default(), Vec::new());
-        let mut next = Membership { format: LogFormat::V3, ..Membership::clone(&membership) };
+        let mut next =
+            Membership { format: Formats::SERVED.oldest, ..Membership::clone(&membership) };
         let survey = Survey { membership, nodes, revoked, stray_seeds, first: None };
-        raise(&mut next, LogFormat::LATEST, &survey)
+        raise(&mut next, &survey, &drafts.into_iter().flatten().collect())
             .map(|()| next.format)
             .map_err(|it| it.to_string())
     }
@@ -124,9 +155,16 @@ mod tests {
     }
 
     #[test]
+    fn the_format_is_not_raised_while_two_drafts_share_the_cluster() {
+        let beside = |draft| raise_beside_draft(Some(Ok(Formats::SERVED)), draft).unwrap_err();
+        assert!(beside(Some(Draft(99))).contains("p2 has draft 99"));
+        assert!(beside(None).starts_with("p2 did not say"));
+    }
+
+    #[test]
     fn the_format_is_raised_only_if_every_member_has_said_that_it_serves_it() {
         assert_eq!(raise_beside(Some(Ok(Formats::SERVED))), Ok(LogFormat::LATEST));
-        let older = raise_beside(Some(Ok(Formats::only(LogFormat::V3)))).unwrap_err();
+        let older = raise_beside(Some(Ok(Formats::only(LogFormat::V5)))).unwrap_err();
         assert!(older.starts_with("p2 cannot serve format 6"), "{older}");
         let formats = Formats { newest: LogFormat(7), ..Formats::SERVED };
         let newer = raise_beside(Some(Ok(formats))).unwrap_err();

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use super::Acceptor;
 use crate::wire::message::{Message, ToLeader};
 use crate::wire::vote::Vote;
-use crate::{Ballot, Context, LogFormat, NodeId, Slot, Ticket, Time, timeouts};
+use crate::{Ballot, Context, NodeId, Slot, Ticket, Time, timeouts};
 
 /// As much as may wait for the disk. A proxy leader sends again what does not fit.
 const MAX_HELD_BYTES: usize = 16 << 20;
@@ -39,14 +39,13 @@ struct Held {
 
 impl Acceptor {
     /// Whether the leader must answer for a proposal from a proxy leader that knows of `committed`.
-    pub(super) fn is_late(&self, vote: &Vote, committed: Slot, cx: &Context) -> bool {
+    pub(super) fn is_late(&self, vote: &Vote, committed: Slot) -> bool {
         // Phase 1 has fixed a recovered value, so a reverted leader would propose the same.
         let is_recovered =
             vote.value.stamp.ballot < vote.ballot && vote.value.membership().is_none();
         // The proxy leader may know of later commits from the leader of another ballot.
         (committed < self.late.samples[0] || vote.slot <= committed)
             && !is_recovered
-            && cx.membership.format >= LogFormat::V5
             && self.voter_in() == Some(vote.ballot)
             && vote.ballot >= self.ledger.promised()
             && self.ledger.recent_votes().get(vote.slot) != Some(vote)

@@ -8,9 +8,7 @@ use crate::disk::{DiskJob, Record, Recovered, WriteId};
 use crate::wire::assignment::Assignment;
 use crate::wire::message::{Message, Progress};
 use crate::wire::vote::{Vote, VoteHeader};
-use crate::{
-    Ballot, Context, Effect, LogFormat, LogId, NodeId, Note, Slot, Ticket, Time, timeouts,
-};
+use crate::{Ballot, Context, Effect, LogId, NodeId, Note, Slot, Ticket, Time, timeouts};
 
 /// Bounds the memory that votes take while the disk is stalled.
 const MAX_UNSYNCED_BYTES: usize = 16 << 20;
@@ -53,9 +51,8 @@ struct Write {
 }
 
 impl Ledger {
-    pub fn new(disk: Recovered, cx: &Context) -> Ledger {
-        let is_unchecked =
-            |&slot: &Slot| slot > disk.progress.committed && cx.membership.format >= LogFormat::V5;
+    pub fn new(disk: Recovered) -> Ledger {
+        let is_unchecked = |&slot: &Slot| slot > disk.progress.committed;
         // A vote for a change of membership is kept, since it may show that this grid has ended.
         let commands = disk.votes.iter().filter(|vote| vote.membership.is_none());
         Ledger {

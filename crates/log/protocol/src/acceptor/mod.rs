@@ -115,7 +115,7 @@ impl Acceptor {
             made_whole: None,
             promise_write: None,
             resuming: Resuming::new(&disk, cx),
-            ledger: Ledger::new(disk, cx),
+            ledger: Ledger::new(disk),
             leader_signs: LeaderSigns::default(),
             space: Space::default(),
             next_full_report: Time::default(),
@@ -143,7 +143,7 @@ impl Acceptor {
         match message {
             ToAcceptor::Accept { vote, progress, age } => {
                 self.on_progress(progress, cx);
-                match self.is_late(&vote, progress.committed, cx) {
+                match self.is_late(&vote, progress.committed) {
                     true => self.hold_late(from, vote, cx.now.before(age), cx),
                     false => self.on_accept(from, vote, cx.now.before(age), cx),
                 }

@@ -14,7 +14,7 @@ use crate::wire::builder::MAX_COPIES_BYTES;
 use crate::wire::frontend::Refusal;
 use crate::wire::grant::{Grant, Unfinished};
 use crate::wire::message::{Message, ToReplica};
-use crate::{Context, LogFormat, NodeId, PartitionId, Role, ShardId, Time, timeouts};
+use crate::{Context, NodeId, PartitionId, Role, ShardId, Time, timeouts};
 
 /// How many partitions' shards are remembered. The placement keeps its pinned partitions in a tree,
 /// and searching that for each request took a twentieth of a batcher's time.
@@ -224,8 +224,7 @@ impl Shards {
             least_window_share: cx.settings.fan_out as f64 / 2.0 / batchers as f64,
             have_homes: rank.is_some(),
             backs_up_sidecars: count(Role::Sidecar) > 0
-                && !cx.membership.has_role(cx.me, Role::Sidecar)
-                && cx.membership.format >= LogFormat::V5,
+                && !cx.membership.has_role(cx.me, Role::Sidecar),
             doubts: RetryBudget::new(DOUBTS_AT_ONCE),
             last_pong: cx.now,
             fan_in: FanIn::new(cx),
@@ -380,7 +379,7 @@ impl Shards {
     /// Has a report sent to the shards that have long gone without one, if clients may be comparing this
     /// batcher with another. It would otherwise seem to reach an unused shard that is down.
     fn probe(&mut self, log: impl FnOnce(&Context) -> Duration, cx: &Context) {
-        if !self.have_homes || cx.membership.format < LogFormat::V5 {
+        if !self.have_homes {
             return;
         }
         let has_outage = self.shards.iter().flatten().any(|it| it.down_since.is_some());

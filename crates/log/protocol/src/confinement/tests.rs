@@ -15,9 +15,8 @@ const BANK: Principal = Principal(6);
 const REPLY_TO: ReplyTo = ReplyTo { unbatcher: NodeId(1), conn: ConnId(2), tag: Tag(3) };
 
 /// A server to which the sidecar has introduced the shop. A request is the name of its volume.
-fn server(format: LogFormat) -> Context {
-    let mut membership =
-        Membership { format, ..Membership::clone(&testing::two_proxies().membership) };
+fn server() -> Context {
+    let mut membership = Membership::clone(&testing::two_proxies().membership);
     let any = membership.nodes.values().next().unwrap().clone();
     let roles = [Role::Batcher, Role::Unbatcher, Role::Sidecar].into();
     membership.nodes.insert(SIDECAR, Member { name: "web".into(), roles, ..any });
@@ -80,12 +79,12 @@ fn assert_passes(cx: &mut Context, requests: &[(Principal, &str)], owners: &[Pri
 
 #[test]
 fn a_sidecar_gets_only_what_its_own_clients_could_ask_for() {
-    assert_passes(&mut server(LogFormat::V5), &[(SHOP, "shop")], &[SHOP]);
+    assert_passes(&mut server(), &[(SHOP, "shop")], &[SHOP]);
 }
 
 #[test]
 fn another_sidecars_client_gives_it_nothing() {
-    let mut cx = server(LogFormat::V5);
+    let mut cx = server();
     let gateway = Credentials { principal: BANK, rights: Rights::Gateway };
     cx.introduced.as_mut().unwrap().add(NodeId(91), gateway);
     assert_passes(&mut cx, &[(SHOP, "shop")], &[SHOP]);
@@ -93,7 +92,7 @@ fn another_sidecars_client_gives_it_nothing() {
 
 #[test]
 fn each_certificates_rights_come_and_go_with_it() {
-    let mut cx = server(LogFormat::V5);
+    let mut cx = server();
     let gateway = Credentials { principal: Principal(8), rights: Rights::Gateway };
     cx.introduced.as_mut().unwrap().add(SIDECAR, shop("bank"));
     cx.introduced.as_mut().unwrap().add(SIDECAR, gateway.clone());
@@ -106,11 +105,10 @@ fn each_certificates_rights_come_and_go_with_it() {
     assert_passes(&mut cx, &[], &[]);
 }
 
-/// A sidecar of release 0.2.0 introduces nobody, and without TLS nobody can be introduced.
+/// Without TLS nobody can be introduced.
 #[test]
-fn nothing_is_left_out_in_format_4_or_without_tls() {
-    assert_passes(&mut server(LogFormat::V4), &ALL, &[BANK, SHOP]);
-    let mut cx = server(LogFormat::V5);
+fn nothing_is_left_out_without_tls() {
+    let mut cx = server();
     cx.introduced = None;
     assert_passes(&mut cx, &ALL, &[BANK, SHOP]);
 }

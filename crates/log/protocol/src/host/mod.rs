@@ -25,6 +25,7 @@ use crate::gatherer::Answer;
 use crate::leader::Leader;
 use crate::proxy::Proxy;
 
+use crate::membership::Unserved;
 use crate::unbatcher::{self, Duplicates, Unbatcher};
 use crate::wire::healing::Presence;
 use crate::wire::message::{Envelope, Found, Message, ToBatcher, ToLeader, ToProxy, ToReplica};
@@ -50,7 +51,7 @@ pub struct Host<R: ReplicaRole> {
     pub offered_places: BackupPlaces,
     /// The log's format, once a server has shown it to be later than any that this node serves. The
     /// node can do nothing more, so the driver ends the process.
-    pub unserved_format: Option<LogFormat>,
+    pub unserved_format: Option<Unserved>,
     /// The machine that the node runs on, if the driver can tell.
     pub host_id: Option<HostId>,
     /// Whether that machine has an address, as far as the driver can tell.
@@ -281,7 +282,7 @@ impl<R: ReplicaRole> Host<R> {
             Message::Membership(_) | Message::Hello | Message::Log(_) => {}
             Message::Fingerprint(_) | Message::Pulse { .. } => {}
             Message::Introduction(_) | Message::AskIntroductions => {}
-            Message::LaterFormat(format) => self.unserved_format = Some(format),
+            Message::Unserved(why) => self.unserved_format = Some(why),
             Message::RollCall => self.answer_roll_call(from),
             Message::FanOut(message) => self.on_fan_out(from, epoch, message),
         }
@@ -330,7 +331,7 @@ impl<R: ReplicaRole> Host<R> {
                 .collect(),
         };
         self.cx.send(leader, Message::Leader(ToLeader::Present(presence)));
-        if self.replica.is_some() && self.cx.membership.format >= LogFormat::V5 {
+        if self.replica.is_some() {
             self.cx.send(leader, Message::Leader(ToLeader::PresentAs(self.cx.incarnation)));
         }
     }
@@ -355,7 +356,7 @@ impl<R: ReplicaRole> Host<R> {
             return;
         }
         if membership.format > cx.formats.newest {
-            self.unserved_format = Some(membership.format);
+            self.unserved_format = Some(Unserved::Format(membership.format));
             return;
         }
         tracing::info!(epoch = %membership.epoch, "the membership has changed");

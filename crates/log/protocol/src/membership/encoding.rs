@@ -1,8 +1,9 @@
 //! How a membership is encoded, on the wire and in every file.
 //!
 //! ```text
-//! format 3:        log | the other fields
-//! later:  format | log | the other fields | copies | healing
+//! format 3:                          log | the other fields
+//! formats 4 and 5:          format | log | the other fields | copies | healing
+//! format 6:         format | draft | log | the other fields | copies | healing
 //! ```
 //!
 //! Format 3 had no number, and state hashes cover its memberships' bytes, so those must stay as they
@@ -12,8 +13,8 @@
 //! and would fail on a further field. So each is one more entry of `former_names`, as `ALIAS=HOST` or
 //! `FLAG@NODE`. No command or file gives a node such a name.
 //!
-//! A membership of a later format than this release knows does not decode. So no node takes one up,
-//! votes for one, or runs the slots after one. Clients are the exception: see [`of_any_format`].
+//! A membership of a later format than this release knows, or of another [`Draft`], does not decode. So no
+//! node takes one up, votes for one, or runs the slots after one. Clients are the exception: see [`for_clients`].
 
 use std::borrow::Cow;
 use std::cell::Cell;
@@ -23,31 +24,51 @@ use std::sync::Arc;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{LogFormat, Membership, NodeId, codec};
+use crate::{Draft, LogFormat, Membership, NodeId, codec};
 
-thread_local! {
-    /// The format of the last membership that did not decode. The codec's errors carry no detail.
-    static REFUSED_FORMAT: Cell<Option<LogFormat>> = const { Cell::new(None) };
+/// What a membership that this build cannot read says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unserved {
+    Format(LogFormat),
+    Draft(Draft),
 }
 
-/// If `bytes` do not decode because they hold a membership of a later format, gives that format.
-pub(crate) fn later_format_in<T: DeserializeOwned>(mut bytes: &[u8]) -> Option<LogFormat> {
-    REFUSED_FORMAT.set(None);
+thread_local! {
+    /// Why the last membership did not decode. The codec's errors carry no detail.
+    static REFUSED: Cell<Option<Unserved>> = const { Cell::new(None) };
+}
+
+/// If `bytes` do not decode because they hold a membership of a later format or another draft, says which.
+pub(crate) fn unserved_in<T: DeserializeOwned>(mut bytes: &[u8]) -> Option<Unserved> {
+    REFUSED.set(None);
     codec::take::<T>(&mut bytes).err()?;
-    REFUSED_FORMAT.get().filter(|&format| format > LogFormat::LATEST)
+    REFUSED.get()
+}
+
+fn refuse<E: Error>(why: Unserved) -> E {
+    REFUSED.set(Some(why));
+    E::custom(format!("{why:?} is unknown"))
 }
 
 impl Serialize for Membership {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        #[derive(Serialize)]
-        struct Earlier<'a>(#[serde(with = "Membership")] &'a Membership);
-
-        match to.is_human_readable() || self.format == LogFormat::V3 {
+        match to.is_human_readable() {
             true => Membership::serialize(self, to),
-            false => {
-                (Earlier(&with_additions_as_names(self)), self.copies, &self.healing).serialize(to)
-            }
+            false => write(self, Draft::of(self.format), to),
         }
+    }
+}
+
+fn write<S: Serializer>(it: &Membership, draft: Option<Draft>, to: S) -> Result<S::Ok, S::Error> {
+    #[derive(Serialize)]
+    struct OtherFields<'a>(#[serde(with = "Membership")] &'a Membership);
+
+    let others = OtherFields(&with_additions_as_names(it));
+    let (format, log, last) = (it.format, it.log, (it.copies, &it.healing));
+    match draft {
+        None if format == LogFormat::V3 => (log, OtherFields(it)).serialize(to),
+        None => (format, log, others, last).serialize(to),
+        Some(draft) => (format, draft, log, others, last).serialize(to),
     }
 }
 
@@ -76,17 +97,26 @@ impl<'de> Deserialize<'de> for Membership {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         match from.is_human_readable() {
             true => Membership::deserialize(from),
-            false => from.deserialize_tuple(4, Fields { newest: LogFormat::LATEST }),
+            false => from.deserialize_tuple(MOST_FIELDS, Fields::OfNodes),
         }
     }
 }
 
-/// Reads the membership that a node gives a client, which must go on working after an upgrade. Every
-/// later release lays out that answer as this one does, whatever the log's format.
-pub(crate) fn of_any_format<'de, D: Deserializer<'de>>(
-    from: D,
-) -> Result<Arc<Membership>, D::Error> {
-    from.deserialize_tuple(4, Fields { newest: LogFormat(u8::MAX) }).map(Arc::new)
+/// The membership that a node gives a client, which must go on working after an upgrade. Every release
+/// lays it out as format 5 does, whatever the log's format. A client learns the draft in the handshake.
+pub(crate) mod for_clients {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(
+        membership: &Arc<Membership>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        write(membership, None, to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<Membership>, D::Error> {
+        from.deserialize_tuple(MOST_FIELDS, Fields::OfClients).map(Arc::new)
+    }
 }
 
 /// Reads a field from JSON, where fields have names. In bytes, [`Fields`] reads it.
@@ -109,8 +139,13 @@ pub(super) fn to_text_only<S: Serializer>(
 #[derive(Deserialize)]
 struct OtherFields(#[serde(with = "Membership")] Membership);
 
-struct Fields {
-    newest: LogFormat,
+const MOST_FIELDS: usize = 5;
+
+/// Whose layout is read.
+#[derive(Clone, Copy, PartialEq)]
+enum Fields {
+    OfNodes,
+    OfClients,
 }
 
 impl<'de> Visitor<'de> for Fields {
@@ -124,12 +159,17 @@ impl<'de> Visitor<'de> for Fields {
         let (format, log) = match next(&mut fields)? {
             LogFormat(0) => (LogFormat::V3, None),
             LogFormat(1) => (LogFormat::V3, Some(next(&mut fields)?)),
-            format if (LogFormat::V4..=self.newest).contains(&format) => {
-                (format, next(&mut fields)?)
-            }
+            LogFormat::V2 | LogFormat::V3 => return Err(A::Error::custom("no format begins so")),
+            format if self == Fields::OfClients => (format, next(&mut fields)?),
+            format if format > LogFormat::LATEST => return Err(refuse(Unserved::Format(format))),
             format => {
-                REFUSED_FORMAT.set(Some(format));
-                return Err(A::Error::custom(format!("format {format} is unknown")));
+                if let Some(ours) = Draft::of(format)
+                    && let draft = next(&mut fields)?
+                    && ours != draft
+                {
+                    return Err(refuse(Unserved::Draft(draft)));
+                }
+                (format, next(&mut fields)?)
             }
         };
         let OtherFields(mut others) = next(&mut fields)?;
@@ -182,7 +222,7 @@ mod tests {
 
     #[test]
     fn each_format_is_read_back() {
-        for (format, log) in [3, 4].into_iter().flat_map(|it| logs().map(|log| (it, log))) {
+        for (format, log) in [3, 4, 5, 6].into_iter().flat_map(|it| logs().map(|log| (it, log))) {
             let it = membership(LogFormat(format), log);
             assert_eq!(codec::decode(&codec::encode(&it)), Ok(it));
         }
@@ -204,9 +244,33 @@ mod tests {
         let sent =
             Envelope { log: later.log, epoch: later.epoch, message: Message::Membership(later) };
         let heard = |from: Trust| Some(from.take(&mut &codec::encode(&sent)[..]).ok()??.message);
-        assert_eq!(heard(Trust::Server), Some(Message::LaterFormat(format)));
+        assert_eq!(heard(Trust::Server), Some(Message::Unserved(Unserved::Format(format))));
         assert_eq!(heard(Trust::Sidecar), None);
         assert_eq!(heard(Trust::Outsider), Some(Message::Hello));
+    }
+
+    #[test]
+    fn a_node_learns_only_the_number_of_another_draft() {
+        let ours = Arc::new(membership(LogFormat::V6, Some(LogId(77))));
+        let (log, epoch, length) = (ours.log, ours.epoch, codec::encoded_bytes(&ours));
+        let mut frame = codec::encode(&Envelope { log, epoch, message: Message::Membership(ours) });
+        let (other, start) = (Draft(Draft::OURS.0 + 1), frame.len() - length);
+        frame[start + 1] = other.0;
+        assert!(codec::decode::<Membership>(&frame[start..]).is_err());
+        let heard = Trust::Server.take(&mut &frame[..]).unwrap().unwrap();
+        assert_eq!(heard.message, Message::Unserved(Unserved::Draft(other)));
+    }
+
+    #[test]
+    fn clients_get_format_6_in_the_layout_of_format_5() {
+        let mut it = membership(LogFormat::V5, Some(LogId(77)));
+        it.aliases.insert("db1.example.com".into(), "db1".into());
+        it.flags.insert((crate::membership::Flag::Diverged, NodeId(7)));
+        let mut expected = codec::encode(&it);
+        (it.format, expected[0]) = (LogFormat::V6, 6);
+        let answer = Response::Membership { tag: Tag(0), membership: it.into() };
+        assert_eq!(codec::encode(&answer)[2..], expected);
+        assert_eq!(codec::decode(&codec::encode(&answer)), Ok(answer));
     }
 
     #[test]
@@ -231,7 +295,7 @@ mod tests {
         ] {
             let frame = codec::encode(&Envelope { log: None, epoch: Default::default(), message });
             let heard = Trust::Server.take(&mut &frame[..]).unwrap().unwrap();
-            assert_eq!(heard.message, Message::LaterFormat(format));
+            assert_eq!(heard.message, Message::Unserved(Unserved::Format(format)));
             assert_eq!(Trust::Sidecar.take(&mut &frame[..]), Ok(None));
             assert!(Trust::Server.take(&mut &frame[..3]).is_err());
         }

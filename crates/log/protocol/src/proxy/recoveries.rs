@@ -33,8 +33,7 @@ impl Recovery {
         let membership = cx.membership.clone();
         for to in membership.grid.acceptors().filter(|&it| it == self.holder || !is_prompt) {
             if self.asked.get(&to).is_none_or(|&mark| cx.has_passed(to, mark)) {
-                let fetch =
-                    fetch_whole((Role::Proxy, self.ticket), vec![slot], to == self.holder, cx);
+                let fetch = fetch_whole((Role::Proxy, self.ticket), vec![slot], to == self.holder);
                 cx.send(to, Message::Acceptor(fetch));
                 self.asked.insert(to, cx.mark());
             }

@@ -293,7 +293,7 @@ impl Fetch {
         let (slots, Asker { role: asker, shard }) = (self.wanted.keys().copied().collect(), asker);
         let fetch = match shard {
             Some(_) => ToAcceptor::Fetch { asker, ticket, slots, shard },
-            None => fetch_whole((asker, ticket), slots, to == self.holder, cx),
+            None => fetch_whole((asker, ticket), slots, to == self.holder),
         };
         cx.send(to, Message::Acceptor(fetch));
     }

@@ -212,7 +212,7 @@ pub enum Response<'a> {
     },
     Membership {
         tag: Tag,
-        #[serde(deserialize_with = "crate::membership::encoding::of_any_format")]
+        #[serde(with = "crate::membership::encoding::for_clients")]
         membership: Arc<Membership>,
     },
     Status {

@@ -20,6 +20,7 @@ use super::value::{Batch, Stamp, Value};
 use super::vote::{Vote, VoteHeader};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
+use crate::membership::Unserved;
 use crate::roster::Roster;
 use crate::{
     Ballot, ConnId, Cost, Epoch, Fingerprint, FormatId, Incarnation, LogId, Mark, Membership,
@@ -73,8 +74,9 @@ pub enum Message {
     Relay(Relay),
     /// That of the sender's membership. It is all that a node takes from one that it does not believe.
     Fingerprint(Fingerprint),
-    /// All that this release can read of a message with a membership of a later format. No node sends it.
-    LaterFormat(crate::LogFormat),
+    /// All that this release can read of a message with a membership of a later format or another
+    /// draft. No node sends it.
+    Unserved(Unserved),
     /// From a leader node, if healing is on: send [`ToLeader::Present`].
     RollCall,
     FanOut(FanOut),
@@ -187,7 +189,7 @@ impl Message {
             Message::Mark { .. } | Message::MarkReceipt { .. } => true,
             Message::Leader(_) | Message::Membership(_) | Message::Hello => false,
             Message::AskEcho { .. } | Message::Log(_) | Message::Relay(_) => false,
-            Message::Fingerprint(_) | Message::LaterFormat(_) | Message::RollCall => false,
+            Message::Fingerprint(_) | Message::Unserved(_) | Message::RollCall => false,
             Message::Pulse { .. } => false,
             Message::Introduction(_) | Message::AskIntroductions => true,
             // Most links of a large cluster thus need only one connection.

@@ -7,7 +7,7 @@ use super::message::{
     Envelope, LogInquiryKind, Message, MessageKind, ToAcceptorKind, ToProxyKind, ToReplicaKind,
 };
 use crate::codec::{self, Malformed};
-use crate::membership::encoding::later_format_in;
+use crate::membership::encoding::unserved_in;
 use crate::{Epoch, LogId, Membership, NodeId, Role, Ticket, Time};
 
 /// No list in a sidecar's message is longer. A batch has at most one slice for each shard number.
@@ -60,7 +60,7 @@ impl Trust {
     pub fn take(self, frame: &mut &[u8]) -> Result<Option<Envelope>, Malformed> {
         match self {
             Trust::Server => {
-                codec::take(frame).or_else(|fault| later_format(frame).ok_or(fault)).map(Some)
+                codec::take(frame).or_else(|fault| unserved(frame).ok_or(fault)).map(Some)
             }
             Trust::Sidecar if is_sidecars_kind(frame)? => codec::take(frame).map(Some),
             Trust::Outsider | Trust::Removed => {
@@ -81,13 +81,13 @@ impl Trust {
     }
 }
 
-/// Takes the whole of a frame whose first message holds a membership of a later format than this
-/// release knows. A vote for one counts: a node that cannot read that vote would stall its slot.
+/// Takes the whole of a frame whose first message holds a membership of a later format or another
+/// draft. A vote for one counts: a node that cannot read that vote would stall its slot.
 #[cold]
-fn later_format(frame: &mut &[u8]) -> Option<Envelope> {
-    let format = later_format_in::<Envelope>(frame)?;
+fn unserved(frame: &mut &[u8]) -> Option<Envelope> {
+    let why = unserved_in::<Envelope>(frame)?;
     let (log, epoch) = codec::take(&mut std::mem::take(frame)).ok()?;
-    Some(Envelope { log, epoch, message: Message::LaterFormat(format) })
+    Some(Envelope { log, epoch, message: Message::Unserved(why) })
 }
 
 /// Whether the envelope at the front of `bytes` is of a kind that sidecars send, and has no list that

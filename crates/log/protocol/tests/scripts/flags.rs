@@ -99,6 +99,7 @@ fn a_divergence_is_logged_once_and_ends_when_the_replica_is_sound_again() {
 #[test]
 fn no_flag_is_logged_before_the_change_to_format_5() {
     let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    c.formats.oldest = LogFormat::V4;
     c.restart_all_with(|first| first.format = LogFormat::V4);
     judge(&mut c, "r1", Verdict::Outvoted(Slot(1)));
     assert_eq!(c.host("a1").cx.membership.epoch.0, 0);

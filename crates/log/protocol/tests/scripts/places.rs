@@ -51,6 +51,7 @@ fn a_cluster_on_one_machine_keeps_its_hosts_apart() {
 #[test]
 fn no_node_names_its_machine_before_format_5() {
     let mut c = Cluster::new(MAJORITY);
+    c.formats.oldest = LogFormat::V4;
     c.restart_all_with(|first| first.format = LogFormat::V4);
     run_on(&mut c, &[("a1", "x"), ("a2", "x"), ("a3", "y")]);
     assert!(c.sent("* > * RunsOn").is_empty());

@@ -32,7 +32,7 @@ use gridlog_protocol::timeouts::{
 };
 use gridlog_protocol::wire::catch_up::{Answer, FileInfo, Question};
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::{Context, Learner, LogFormat, NodeId, Note, Slot, Ticket, Time};
+use gridlog_protocol::{Context, Learner, NodeId, Note, Slot, Ticket, Time};
 
 use self::asker::Asker;
 use self::download::Download;
@@ -92,11 +92,7 @@ impl CatchUp {
         };
         (restarts < MOST_RESTARTS).then(|| {
             asker.abandon_all();
-            let question = match cx.membership.format >= LogFormat::V5 {
-                true => Question::RetainedCheckpoint { kept_after },
-                false => Question::Checkpoint,
-            };
-            asker.ask(question, cx);
+            asker.ask(Question::RetainedCheckpoint { kept_after }, cx);
             CatchUp {
                 id: cx.ticket(),
                 asker,

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use gridlog_kv::{Op, partition_of};
+use gridlog_protocol::Note;
 use gridlog_protocol::wire::catch_up::Question;
 use gridlog_protocol::wire::message::{Message, ToReplica};
-use gridlog_protocol::{LogFormat, Note};
 use gridlog_storage::Fs;
 
 use crate::rebuilding::left_behind;
@@ -223,20 +223,6 @@ fn retained_files_give_way_to_a_checkpoint_that_does_not_fit() {
     }
     shard.run_for(Duration::from_millis(500));
     assert_eq!((files_named(&shard, 1, &large).len(), shard.count(0, Note::Rebuilds)), (0, 0));
-}
-
-#[test]
-fn a_source_of_format_4_is_not_asked_to_retain_files() {
-    let mut shard = copying_slowly();
-    shard.change_membership(0, |it| it.format = LogFormat::V4);
-    shard.change_membership(1, |it| it.format = LogFormat::V4);
-    shard.tamper = |message| {
-        if let Message::Replica(ToReplica::Question { question, .. }) = message {
-            assert!(!matches!(question, Question::RetainedCheckpoint { .. }));
-        }
-    };
-    (0..5).for_each(|_| lapse(&mut shard));
-    assert!(shard.count(0, Note::CopiesRestarted) > 0);
 }
 
 /// The source has room for one more version of the large file, which is too large for its memory. To

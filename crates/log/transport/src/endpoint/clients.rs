@@ -5,7 +5,7 @@
 
 use std::collections::BinaryHeap;
 
-use gridlog_protocol::{ConnId, Principal};
+use gridlog_protocol::{ConnId, Formats, Principal};
 use mio::Token;
 
 use super::connection::{Connection, Key, Party};
@@ -52,7 +52,7 @@ impl Endpoint {
         self.mark_dirty(key);
     }
 
-    pub(super) fn accept_client(&mut self, key: Key) -> Result<(), Hangup> {
+    pub(super) fn accept_client(&mut self, key: Key, formats: Formats) -> Result<(), Hangup> {
         let holder = self.connections[key].stream.holder();
         if self.tls.is_some() && holder.is_none() {
             return Err(Hangup::Refused(Rejection::WrongCertificate));
@@ -73,7 +73,7 @@ impl Endpoint {
         if is_confined {
             socket::limit_unsent_bytes(&self.connections[key].stream.socket);
         }
-        self.welcome(key, Party::Client(conn));
+        self.welcome(key, Party::Client(conn), formats);
         let introduction = self.connections[key].stream.take_introduction();
         self.notices.push(Notice::ClientOpened(conn, holder, introduction));
         if self.clients.len() > UNDELEGATED_CLIENTS && !self.io_threads.is_empty() {

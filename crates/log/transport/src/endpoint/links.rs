@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use gridlog_protocol::wire::message::Envelope;
-use gridlog_protocol::{Formats, LogFormat, NodeId, codec};
+use gridlog_protocol::{Formats, NodeId, codec};
 
 use super::book::Lookup;
 use super::connection::{Key, LinkId, Party};
@@ -14,7 +14,9 @@ use super::outbox::Outbox;
 use super::socket::{Socket, connect, tune_link};
 use super::stream::Stream;
 use super::{Endpoint, Notice};
-use crate::handshake::{Class, Greeting, Rejection, Reply, Speaker, WireError, take_with_formats};
+use crate::handshake::{
+    Class, Greeting, Rejection, Reply, Speaker, Trailer, WireError, take_with_trailer,
+};
 use crate::tls::{Kind, Tls};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(2);
@@ -87,14 +89,6 @@ impl Endpoint {
     /// hold no secret, since a callee's name is checked only later.
     pub fn set_opening(&mut self, peer: NodeId, opening: Envelope) {
         self.openings.insert(peer, opening);
-    }
-
-    /// A peer that has been put back to a release before format 5 cannot read an opening. It must still be
-    /// able to read that the cluster has been upgraded.
-    fn on_formats_of(&mut self, peer: NodeId, formats: Formats) {
-        if formats.newest < LogFormat::V5 {
-            self.openings.remove(&peer);
-        }
     }
 
     fn send_opening(&mut self, id: LinkId, key: Key) {
@@ -209,17 +203,20 @@ impl Endpoint {
         id: LinkId,
         bytes: &'a [u8],
     ) -> Result<&'a [u8], Hangup> {
-        let Some(((Reply(outcome), formats), rest)) =
-            self.connections[key].read_opening(bytes, take_with_formats)?
+        let Some(((Reply(outcome), Trailer { edition, .. }), rest)) =
+            self.connections[key].read_opening(bytes, take_with_trailer)?
         else {
             return Ok(&[]);
         };
         outcome.map_err(WireError::from)?;
+        // A node that is still in an earlier format must hear the membership, which tells it to exit.
+        if let Some(theirs) = edition {
+            theirs.draft.check(theirs.format.min(self.format)).map_err(WireError::from)?;
+        }
         self.admit_certificate(key)?;
         // The name is the one that was dialled, since the callee may have left the book meanwhile.
         let expected = self.connections[key].name.as_deref();
         self.check_certificate(key, expected).map_err(WireError::from)?;
-        self.on_formats_of(id.node, formats);
         self.connections[key].establish(Party::Node(id), self.now);
         self.send_waiting(id, key);
         self.link_up(id);
@@ -248,8 +245,7 @@ impl Endpoint {
             });
         }
         self.make_room_for_link();
-        self.on_formats_of(id.node, formats);
-        self.welcome(key, Party::Node(id));
+        self.welcome(key, Party::Node(id), formats);
         self.send_opening(id, key);
 
         // A node calls only when it has no connection. So whatever we hold is dead, unless it is a

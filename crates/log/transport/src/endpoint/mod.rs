@@ -34,7 +34,7 @@ use foldhash::{HashMap, HashSet};
 use gridlog_flow::FairQueue;
 use gridlog_protocol::wire::message::Envelope;
 use gridlog_protocol::wire::trust::Trust;
-use gridlog_protocol::{ConnId, Cost, Membership, NodeId, Served};
+use gridlog_protocol::{ConnId, Cost, Formats, LogFormat, Membership, NodeId, Served};
 use mio::Token;
 use mio::net::{TcpListener, UnixListener};
 use slab::Slab;
@@ -117,6 +117,8 @@ enum Notice {
 /// one read and, without TLS, one write for each socket. Only `wait` ever blocks.
 pub struct Endpoint {
     me: Identity,
+    /// That of the latest membership.
+    format: LogFormat,
     limits: Limits,
     tls: Option<Tls>,
     last_check: LastCheck,
@@ -181,6 +183,7 @@ impl Endpoint {
         Ok(Endpoint {
             redials: Redials::new(limits.redial, now),
             me,
+            format: Formats::SERVED.oldest,
             limits,
             tls,
             last_check: LastCheck::default(),
@@ -251,6 +254,7 @@ impl Endpoint {
     /// Says where nodes are to be called. Open connections stay, so that a node which has been
     /// removed can still be told so.
     pub fn set_membership(&mut self, membership: &Membership) {
+        self.format = membership.format;
         self.book.update(self.me.node, membership);
         self.close_impostors();
     }

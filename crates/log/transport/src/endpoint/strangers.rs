@@ -11,8 +11,11 @@ use super::connection::{Connection, Key, LinkId, Party};
 use super::hangup::Hangup;
 use super::socket::Socket;
 use super::stream::Stream;
-use crate::handshake::{Greeting, MAGIC, Rejection, Reply, Speaker, WireError, take_with_formats};
+use crate::handshake::{
+    Edition, Greeting, MAGIC, Rejection, Reply, Speaker, Trailer, WireError, take_with_trailer,
+};
 use crate::local;
+use gridlog_protocol::Formats;
 
 const ACCEPTS_PER_ROUND: usize = 64;
 /// When strangers fill their room, the oldest gives way to a new caller, but not before it has had
@@ -161,8 +164,8 @@ impl Endpoint {
         if self.connections[key].stream.awaits_listener_process() {
             return self.read_listener_process(key, bytes).map(|()| &[][..]);
         }
-        let Some(((greeting, formats), rest)) =
-            self.connections[key].read_opening(bytes, take_with_formats::<Greeting>)?
+        let Some(((greeting, Trailer { formats, .. }), rest)) =
+            self.connections[key].read_opening(bytes, take_with_trailer::<Greeting>)?
         else {
             return Ok(&[]);
         };
@@ -172,7 +175,7 @@ impl Endpoint {
             Speaker::Node { id, class } => {
                 self.accept_link(key, LinkId { node: id, class }, formats)?
             }
-            Speaker::Client => self.accept_client(key)?,
+            Speaker::Client => self.accept_client(key, formats)?,
         }
         Ok(rest)
     }
@@ -194,11 +197,12 @@ impl Endpoint {
         Ok(())
     }
 
-    pub(super) fn welcome(&mut self, key: Key, party: Party) {
+    pub(super) fn welcome(&mut self, key: Key, party: Party, formats: Formats) {
         let connection = &mut self.connections[key];
         self.strangers.remove(&(connection.since, key));
         connection.establish(party, self.now);
-        Reply(Ok(self.me)).append(connection.outbox.raw());
+        let edition = Edition::for_caller(self.format, formats);
+        Reply(Ok(self.me)).append_with(edition, connection.outbox.raw());
         self.mark_dirty(key);
     }
 }

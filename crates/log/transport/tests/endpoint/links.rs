@@ -4,8 +4,10 @@ use std::time::{Duration, Instant};
 
 use gridlog_protocol::NodeId;
 use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
+use gridlog_protocol::{Draft, LogFormat, codec};
 use gridlog_transport::Limits;
-use gridlog_transport::handshake::{Identity, Reply};
+use gridlog_transport::frame;
+use gridlog_transport::handshake::{Edition, Identity, Reply};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::harness::*;
@@ -183,6 +185,24 @@ fn a_link_whose_packets_vanish_is_dialled_afresh_until_they_get_through() {
     let mut second = pick_up(&listener, &mut a);
     second.set_nonblocking(true).unwrap();
     a.until(|_| second.read(&mut [0]).is_ok());
+}
+
+#[test]
+fn two_nodes_that_are_in_different_drafts_of_format_6_make_no_link() {
+    for (format, is_linked) in [(LogFormat::V5, true), (LogFormat::V6, false)] {
+        let (mut a, listener) = (Node::new(1), TcpListener::bind("127.0.0.1:0").unwrap());
+        listener.set_nonblocking(true).unwrap();
+        a.knows(NodeId(2), listener.local_addr().unwrap());
+        let (mut call, mut reply) = (pick_up(&listener, &mut a), Vec::new());
+        let (genesis, node) = (Default::default(), NodeId(2));
+        let edition = Edition { format, draft: Draft(Draft::OURS.0 + 1) };
+        Reply(Ok(Identity { cluster: CLUSTER, machine: MACHINE, genesis, node }))
+            .append_with(Some(edition), &mut reply);
+        frame::append(&codec::encode(&urgent(7)), &mut reply);
+        call.write_all(&reply).unwrap();
+        a.until(|a| !a.heard.messages.is_empty() || !a.heard.down.is_empty());
+        assert_eq!(!a.heard.messages.is_empty(), is_linked);
+    }
 }
 
 #[test]

@@ -11,9 +11,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use gridlog_client::{Client, Cluster, Failure, Namespace, Options, SharedFeeds};
 use gridlog_metadata::api::Op;
-use gridlog_metadata::{permits, permits_in_format_5};
-use gridlog_protocol::LogFormat;
-use gridlog_protocol::access::Gate;
+use gridlog_metadata::permits_in_format_5;
 use gridlog_protocol::{Principal, codec};
 use gridlog_transport::tls::{Grant, Holder, Kind};
 use parking_lot::Mutex;
@@ -48,8 +46,6 @@ struct Upstream {
     tenant: Principal,
     metrics: Arc<Metrics>,
     client: Client,
-    /// Says which format the log has. Without it, the latest rules apply.
-    cluster: Option<Cluster>,
     /// As [`Caller::turns`], for all of the name's connections.
     turns: Arc<()>,
     /// The same for its watches, which `turns` leaves out.
@@ -136,7 +132,6 @@ impl Callers {
         let client = Client::new(&self.cluster.clone().acting_for(principal), options);
         Arc::new(Upstream {
             tenant: principal,
-            cluster: Some(self.cluster.clone()),
             metrics: self.metrics.clone(),
             feeds: SharedFeeds::new(client.clone()),
             followers: Followers::default(),
@@ -160,7 +155,6 @@ impl Caller {
         let (tenant, metrics) = Default::default();
         let upstream = Arc::new(Upstream {
             tenant,
-            cluster: None,
             metrics,
             client,
             turns: Arc::default(),
@@ -184,14 +178,8 @@ impl Caller {
 
     /// The same test that a node puts to a client that comes directly.
     pub fn check(&self, op: Op<'_>) -> Result<(), Failure> {
-        let is_in_format_4 = || {
-            let membership =
-                self.upstream.cluster.as_ref().and_then(|it| it.directory().membership());
-            membership.is_some_and(|it| it.format < LogFormat::V5)
-        };
-        let passes = |gate: Gate| gate(self.only.as_deref(), &op.route(), &codec::encode(&op));
-        let is_permitted =
-            self.is_admin || passes(permits_in_format_5) || (passes(permits) && is_in_format_4());
+        let is_permitted = self.is_admin
+            || permits_in_format_5(self.only.as_deref(), &op.route(), &codec::encode(&op));
         is_permitted.then_some(()).ok_or(Failure::Denied)
     }
 

@@ -70,6 +70,7 @@ pub enum Kind {
     ZoneUnclear,
     CopiesInOnePlace,
     AuthorityExpiring,
+    UpgradeUnfinished,
 }
 
 impl Kind {
@@ -87,6 +88,8 @@ impl Kind {
             | CopiesInOnePlace => Severity::Warning,
             Healing | HealingBlocked | ZoneUnclear => Severity::Warning,
             AuthorityExpiring => Severity::Warning,
+            // A rolling upgrade waits until all is well after its last machine, and only then finishes.
+            UpgradeUnfinished => Severity::Ok,
         }
     }
 
@@ -208,6 +211,10 @@ impl Kind {
             Kind::CopiesInOnePlace => {
                 "Put one of those nodes elsewhere with `gridlog member replace`, or correct its zone \
                  with `gridlog member move`. Until then, losing those disks can lose acknowledged writes."
+            }
+            Kind::UpgradeUnfinished => {
+                "Run `gridlog upgrade finish`, unless you may still go back to the earlier release. \
+                 The changelog says which fixes begin only then."
             }
             Kind::StraySeed => {
                 "Take it out of `seeds` in every copy of cluster.toml. A node that starts may \

@@ -22,7 +22,20 @@ pub fn findings(survey: &Survey) -> impl Iterator<Item = Finding> {
     let shards = survey.membership.replicas_by_shard().into_iter();
     let memory = shards.filter_map(|(shard, replicas)| memory(survey, shard, &replicas));
     let others = [stall(survey), unfinished_move(survey), generation(survey), refusals(survey)];
-    memory.chain(others.into_iter().flatten()).chain(planner(survey))
+    memory
+        .chain(others.into_iter().flatten())
+        .chain(planner(survey))
+        .chain(unfinished_upgrade(survey))
+}
+
+/// Replicas keep the earlier release's rules, with their faults, until the format is raised.
+fn unfinished_upgrade(survey: &Survey) -> Option<Finding> {
+    let newest = survey.nodes.values().map(|it| Some(it.status.as_ref().ok()?.formats.newest));
+    let (format, shared) = (survey.membership.format, newest.min()??);
+    let detail = format!(
+        "every node serves format {shared}, but it is still in format {format} and lacks the later one's fixes"
+    );
+    (shared > format).then(|| Finding::new(Kind::UpgradeUnfinished, "the log", detail))
 }
 
 /// Whatever keeps a leader from filling slots shows at the replicas that have all it has committed.
