@@ -97,6 +97,9 @@ func TestAGuardDoesNotMatchTheFileThatHasReplacedItsOwn(t *testing.T) {
 	fails(t, failure(files.AcquireIf(ctx, file, old, time.Minute)), gridlog.ErrVersionMismatch)
 	must(files.Mkdir(ctx, "/acme/d", none))(t)
 	fails(t, files.SetQuotaIf(ctx, "/acme/d", old, nil, nil), gridlog.ErrVersionMismatch)
+	// A failed call gives the ID 0, which must not switch off a guard that was asked for.
+	fails(t, failure(files.AcquireIf(ctx, file, 0, time.Minute)), gridlog.ErrVersionMismatch)
+	fails(t, files.SetQuotaIf(ctx, "/acme/d", 0, nil, nil), gridlog.ErrVersionMismatch)
 }
 
 func TestEntriesKeepDataAndExtendedAttributes(t *testing.T) {

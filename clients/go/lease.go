@@ -31,11 +31,15 @@ type Lease struct {
 
 // Acquire takes the lease on a file, or fails with [ErrLeaseHeld]. ctx limits only this call.
 func (c *Client) Acquire(ctx context.Context, path string, ttl time.Duration) (*Lease, error) {
-	return c.AcquireIf(ctx, path, 0, ttl)
+	return c.acquire(ctx, path, nil, ttl)
 }
 
 // AcquireIf is Acquire, on condition that the path still names the file with this ID.
 func (c *Client) AcquireIf(ctx context.Context, path string, id uint64, ttl time.Duration) (*Lease, error) {
+	return c.acquire(ctx, path, &id, ttl)
+}
+
+func (c *Client) acquire(ctx context.Context, path string, ifID *uint64, ttl time.Duration) (*Lease, error) {
 	ttl = max(ttl.Truncate(time.Millisecond), 0)
 	// Any attempt may be the one that ran, so the term is counted from before the first.
 	l := &Lease{client: c, ttl: ttl, file: leasedFile{path: path, seenAt: path}, until: time.Now().Add(ttl)}
@@ -50,7 +54,7 @@ func (c *Client) AcquireIf(ctx context.Context, path string, id uint64, ttl time
 			c.leased.forget(l)
 		}
 	})
-	q := &pb.LeaseAcquireRequest{Path: path, IfId: given(id), TtlMs: uint64(ttl.Milliseconds())}
+	q := &pb.LeaseAcquireRequest{Path: path, IfId: ifID, TtlMs: uint64(ttl.Milliseconds())}
 	answer, err := write(ctx, c, pb.NamespaceClient.LeaseAcquire, q, &q.Identity)
 	if err != nil {
 		l.end(nil)

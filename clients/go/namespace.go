@@ -182,12 +182,16 @@ func (c *Client) list(ctx context.Context, path string, full bool) iter.Seq2[*pb
 
 // SetQuota replaces both limits on what is below a directory. Nil is no limit.
 func (c *Client) SetQuota(ctx context.Context, path string, names, bytes *uint64) error {
-	return c.SetQuotaIf(ctx, path, 0, names, bytes)
+	return c.setQuota(ctx, path, nil, names, bytes)
 }
 
 // SetQuotaIf is SetQuota, on condition that the path still names the directory with this ID.
 func (c *Client) SetQuotaIf(ctx context.Context, path string, id uint64, names, bytes *uint64) error {
-	q := &pb.QuotaSetRequest{Path: path, IfId: given(id), Names: names, Bytes: bytes}
+	return c.setQuota(ctx, path, &id, names, bytes)
+}
+
+func (c *Client) setQuota(ctx context.Context, path string, ifID, names, bytes *uint64) error {
+	q := &pb.QuotaSetRequest{Path: path, IfId: ifID, Names: names, Bytes: bytes}
 	_, err := write(ctx, c, pb.NamespaceClient.QuotaSet, q, &q.Identity)
 	return err
 }

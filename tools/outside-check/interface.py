@@ -96,7 +96,8 @@ def odd_input(t):
     for line in BAD_LINES:
         t.line(line, "invalid")
     t.line(b' {"path":"/v/f", "op":"stat"}\r', None)
-    second = t.ask("set_attr", "/v/f", size=LIMIT - 1, if_version=None, token=None)["version"]
+    t.ask("set_attr", "/v/f", "invalid", size=1, if_version=None, token=None)
+    second = t.ask("set_attr", "/v/f", size=LIMIT - 1)["version"]
     t.holds(second > made["version"], "a version did not rise")
     t.ask("set_attr", "/v/f", size=7, if_version=second)
     t.ask("stat", "/v/bad", "not_found")

@@ -278,11 +278,11 @@ class Clients:
         while self.going():
             for _ in range(3):
                 seqs.append(seqs[-1] + random.choice([1, 1, 2, REMEMBERED + 1, 10**9]))
-                guards[seqs[-1]] = answer.get("version")
-                answer = pipe.insist("tally", "set_attr", **fields, seq=seqs[-1], if_version=guards[seqs[-1]])
+                guards[seqs[-1]] = {"if_version": answer["version"]} if "version" in answer else {}
+                answer = pipe.insist("tally", "set_attr", **fields, seq=seqs[-1], **guards[seqs[-1]])
             age = random.choice([REMEMBERED - 1, REMEMBERED, random.randrange(REMEMBERED), random.randrange(len(seqs))])
             seq = seqs[max(1, len(seqs) - 1 - age)]
-            latecomer.call("tally", "set_attr", **fields, seq=seq, if_version=guards[seq])
+            latecomer.call("tally", "set_attr", **fields, seq=seq, **guards[seq])
         latecomer.close()
 
     def repeat(self, pipe):

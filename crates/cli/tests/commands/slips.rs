@@ -83,3 +83,61 @@ fn a_null_is_not_taken_for_a_default_that_destroys() {
         json!({"op": "rename", "from": "/v/a", "to": "/v/b", "replace": true, "exchange": null});
     pipe.refused(swap, "invalid");
 }
+
+#[test]
+fn a_guard_that_is_null_or_empty_is_refused_by_pipe() {
+    let shell = shell_with(&["mkdir /v", "create /v/a", "create /v/b"]);
+    let (before, mut pipe) = (shell.run("export /v"), shell.pipe(""));
+    let own = ["if_id", "if_version", "token"];
+    for (request, guards) in [
+        (json!({"op": "delete", "path": "/v/a"}), &own[..]),
+        (json!({"op": "delete", "path": "/v/a", "recursive": true}), &own),
+        (json!({"op": "set_attr", "path": "/v/a", "size": 1}), &own),
+        (json!({"op": "set_attr", "path": "/v/a", "token": 1}), &["id"]),
+        (json!({"op": "check", "path": "/v/a"}), &own),
+        (json!({"op": "rename", "from": "/v/a", "to": "/v/c"}), &own),
+        (
+            json!({"op": "rename", "from": "/v/a", "to": "/v/b", "replace": true}),
+            &["to_if_id", "to_if_version", "to_token"],
+        ),
+        (json!({"op": "lease_acquire", "path": "/v/a", "ttl_ms": 1}), &["if_id"]),
+        (json!({"op": "lease_renew", "path": "/v/a", "token": 1}), &["if_id", "id"]),
+        (json!({"op": "lease_release", "path": "/v/a", "token": 1}), &["if_id", "id"]),
+        (json!({"op": "quota_set", "path": "/v", "names": 9}), &["if_id"]),
+    ] {
+        for (guard, nothing) in guards.iter().flat_map(|it| [(it, json!(null)), (it, json!(""))]) {
+            let mut request = request.clone();
+            request[guard] = nothing;
+            pipe.refused(json!({"op": "txn", "ops": [&request]}), "invalid");
+            pipe.refused(request, "invalid");
+        }
+    }
+    pipe.refused(json!({"op": "delete", "path": "/v/a", "client": null, "seq": null}), "invalid");
+    assert_eq!(shell.run("export /v"), before);
+    pipe.ok(json!({"op": "delete", "path": "/v/a"}));
+}
+
+#[test]
+fn a_guard_that_is_null_or_empty_is_refused_by_the_commands() {
+    let shell = shell_with(&["mkdir /v", "create /v/a", "create /v/b"]);
+    let txn = |steps: &[&str]| shell.command("txn").args(steps).output().unwrap().status.success();
+    for command in [
+        "rm /v/a --if-id",
+        "rm /v/a --if-version",
+        "rm /v/a --token",
+        "set-attr /v/a --token 1 --id",
+        "mv --replace /v/a /v/b --to-if-id",
+        "mv --replace /v/a /v/b --to-if-version",
+        "mv --replace /v/a /v/b --to-token",
+    ] {
+        for nothing in ["", "=", " null"] {
+            shell.fail(&format!("{command}{nothing}"), "value");
+            assert!(!txn(&[&format!("{command}{nothing}")]));
+        }
+    }
+    for command in ["stream append s --if-end=", "stream delete s --if-end="] {
+        shell.fail(command, "invalid value");
+    }
+    assert!(!txn(&["", "rm /v/a"]) && !txn(&["rm /v/a", " \n"]));
+    assert_eq!(shell.run("ls /v"), "a\nb");
+}

@@ -92,6 +92,10 @@ fn add_step(words: &[String], txn: &mut Txn) -> anyhow::Result<()> {
 }
 
 pub fn run(Args { mut steps, timeout }: Args, config: &ConfigPath) -> anyhow::Result<()> {
+    // Such an argument is most likely a variable that was meant to hold a `check`.
+    if let Some(index) = steps.iter().position(|step| step.trim().is_empty()) {
+        bail!("step {index} is empty: give a command, or leave the argument out");
+    }
     if steps.is_empty() {
         let input = gridlog_text::decoded(io::stdin().lock()).take(MAX_INPUT_BYTES);
         let text = io::read_to_string(input).context("cannot read the steps")?;

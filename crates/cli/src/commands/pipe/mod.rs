@@ -72,7 +72,8 @@ Operations, and their fields (? is optional):
 
 ATTRIBUTES are mode? owner? group? mtime_ms? xattrs?. `data` is up to 4 KiB, in base64. `xattrs` is an
 object from names to values in base64, and `null` removes a name. `full` shows them and a link's `target`.
-With `id` and `token`, a write reaches that leased file even after renames.
+With `id` and `token`, a write reaches that leased file even after renames. A guard, a token,
+`id`, `client` or `seq` that is `null` is `invalid`: leave the field out to do without it.
 
 After the errors `unknown` and `session_expired` a write may have happened, once, or may yet:
 `settle`, and then read to find out. After any other error it has not happened, and never will.

@@ -172,8 +172,14 @@ struct Attributes {
 const SEE_HELP: &str = "; see `gridlog pipe --help`";
 const SETTING_OPS: [&str; 4] = ["mkdir", "create", "symlink", "set_attr"];
 const FOLLOWING_OPS: [&str; 3] = ["set_attr", "lease_renew", "lease_release"];
-/// A null is often a setting that is missing, and the defaults of these can destroy something.
-const NEVER_NULL: [&str; 4] = ["min_age_s", "exchange", "absent", "overwrites"];
+/// A null is often the trace of a failed read or a missing setting. Taking it for a field that was
+/// left out would drop a guard or an identity, or choose a default that can destroy something.
+const NEVER_NULL: [&[&str]; 4] = [
+    &["if_id", "if_version", "token", "id"],
+    &["to_if_id", "to_if_version", "to_token"],
+    &["client", "seq"],
+    &["min_age_s", "exchange", "absent", "overwrites"],
+];
 const ATTRIBUTES: [&str; 5] = ["mode", "owner", "group", "mtime_ms", "xattrs"];
 
 impl Line {
@@ -189,6 +195,10 @@ impl Line {
     }
 
     fn of(mut fields: Map<String, Value>) -> Result<Line, String> {
+        let is_null = |name: &&&str| fields.get(**name).is_some_and(Value::is_null);
+        if let Some(name) = NEVER_NULL.into_iter().flatten().find(is_null) {
+            return Err(format!("`{name}` cannot be null: give a value, or leave it out"));
+        }
         let identity = match (take_number(&mut fields, "client")?, take_number(&mut fields, "seq")?)
         {
             (Some(client), Some(seq @ 1..)) => {
@@ -204,9 +214,6 @@ impl Line {
         let Some(op) = fields.get("op").and_then(Value::as_str) else {
             return Err("name an operation in `op`; see `gridlog pipe --help`".into());
         };
-        if let Some(name) = NEVER_NULL.iter().find(|&&it| fields.get(it) == Some(&Value::Null)) {
-            return Err(format!("`{name}` cannot be null: give a value, or leave it out"));
-        }
         let may_follow = FOLLOWING_OPS.contains(&op);
         let names: &[&str] = if SETTING_OPS.contains(&op) { &ATTRIBUTES } else { &[] };
         let followed = if may_follow { take_number(&mut fields, "id")? } else { None };
@@ -381,8 +388,7 @@ fn read_steps<'a, D: Deserializer<'a>>(from: D) -> Result<Txn, D::Error> {
 }
 
 fn take_number(fields: &mut Map<String, Value>, name: &str) -> Result<Option<u64>, String> {
-    let value = fields.remove(name).filter(|value| !value.is_null());
     let number = |value: Value| value.as_u64().filter(|&number| number <= MAX_NUMBER);
     let fault = || format!("`{name}` must be a whole number below 2^53");
-    value.map(|value| number(value).ok_or_else(fault)).transpose()
+    fields.remove(name).map(|value| number(value).ok_or_else(fault)).transpose()
 }
