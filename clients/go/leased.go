@@ -39,7 +39,9 @@ type leasedFile struct {
 	moves, removals int
 	// These count the recursive deletes that may have removed it, and those that a renewal has ruled out.
 	doubts, clearedDoubts int
-	isRemoved             bool
+	// lastBlindDoubt is the number of the last such delete that began while the file's path was unknown.
+	lastBlindDoubt int
+	isRemoved      bool
 	// isUnconfirmed is set if it got no answer before such a delete, and so may have ended earlier.
 	isUnconfirmed bool
 	// mayLinger is set if a removal is in doubt. The lease is lost, but another attempt may need its token.
@@ -49,10 +51,15 @@ type leasedFile struct {
 func (f leasedFile) isInDoubt() bool { return f.clearedDoubts < f.doubts }
 
 // mayHaveBeenDeleted reports whether its own client's recursive delete is what ended it, if it has ended.
-func (f leasedFile) mayHaveBeenDeleted() bool { return f.isInDoubt() && !f.isUnconfirmed }
+// Only a delete above the file's known path counts. Any other end is reported as a loss.
+func (f leasedFile) mayHaveBeenDeleted() bool {
+	return f.isInDoubt() && f.lastBlindDoubt <= f.clearedDoubts && !f.isUnconfirmed
+}
+
+func (f leasedFile) mayBeAnywhere() bool { return f.hasStrayed || f.moves > 0 }
 
 func (f leasedFile) mayBeBelow(tree *pb.DeleteRequest) bool {
-	return f.hasStrayed || f.moves > 0 || strings.HasPrefix(f.path, tree.Path+"/")
+	return f.mayBeAnywhere() || strings.HasPrefix(f.path, tree.Path+"/")
 }
 
 func (all *leased) add(l *Lease) {
@@ -150,7 +157,7 @@ func (all *leased) beginAgain(c *change, err error) bool {
 			return l.file.mayBeBelow(q) && !slices.Contains(q.LeaseTokens, l.Token)
 		}
 		if slices.ContainsFunc(c.removedTrees, lacksIt) {
-			c.removing, c.moving = nil, nil
+			c.removing, c.unlocated, c.moving = nil, nil, nil
 			for _, q := range c.removedTrees {
 				q.LeaseTokens = nil
 			}
@@ -211,6 +218,11 @@ func (all *leased) end(c *change, err error) {
 			l.file.doubts++
 		}
 	}
+	if err == nil {
+		for _, l := range c.unlocated {
+			l.file.lastBlindDoubt = l.file.doubts
+		}
+	}
 }
 
 // A change is a write in flight that deletes or renames, with the leases whose files it may touch.
@@ -220,7 +232,9 @@ type change struct {
 	moves         []move
 
 	removing []*Lease
-	moving   []movingLease
+	// unlocated are those of removing that may be anywhere, so that their end says nothing of this write.
+	unlocated []*Lease
+	moving    []movingLease
 }
 
 // A move is one direction of a rename. A leased file moves with its token, or as part of a directory.
@@ -264,6 +278,9 @@ func (c *change) consider(l *Lease) {
 	if slices.Contains(c.removedTokens, l.Token) || slices.ContainsFunc(c.removedTrees, f.mayBeBelow) {
 		f.removals++
 		c.removing = append(c.removing, l)
+		if f.mayBeAnywhere() {
+			c.unlocated = append(c.unlocated, l)
+		}
 	}
 	for _, m := range c.moves {
 		if m.token != 0 && m.token == l.Token || m.token == 0 && strings.HasPrefix(f.path, m.from+"/") {

@@ -10,4 +10,10 @@ It is also unknown for one renewal whose answer was lost, and while the holder's
 **Options.** The gateway could name the request's own path when there was no search. But a stored answer needs no search either, and that path would then be wrong.
 The client could report every such end as a loss, but would then do so for files that it has deleted itself. A delete whose answer names the leases that it ended would close the gap.
 
-**Open.** `unrelated-delete-hides-a-broken-lease DEEP=1` shows it.
+**Fix.** The clients no longer guess. They put an end down to their own recursive delete only if they knew the path when that began, and otherwise report the loss.
+In a trial of the Python change, hidden ends fell from 24 of 36 to 0 of 36. The Rust client keeps no leases, and so makes no such guess.
+
+**Test.** `unrelated-delete-hides-a-broken-lease DEEP=1`, in both languages.
+
+**Cost.** A client that really deletes its own file, without knowing where it was, is told that the lease ended.
+One end stays hidden: another client moves the file and breaks the lease just after the renewal that precedes the delete. The holder was then already deleting the file's directory, with `held` false.

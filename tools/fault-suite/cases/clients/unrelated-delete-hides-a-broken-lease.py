@@ -4,7 +4,7 @@ Meanwhile the holder's client deletes scratch directories in another volume.
 The holder must be told: leaving Python's `with` block must raise `LeaseLapsed`, and Go's `Release` must fail.
 
 CONTROL: the scratch directories are deleted without `recursive`.
-DEEP=1: the rename takes Python's file to a path of over 4,096 bytes, where it is renewed twice.
+DEEP=1: the rename takes the file to a path of over 4,096 bytes, where it is renewed twice.
 """
 
 import os
@@ -23,7 +23,9 @@ import (
 	"fmt"
 	"gridlog"
 	"os"
+	"path"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -49,11 +51,17 @@ func main() {
 	}()
 	for round := range must(strconv.Atoi(os.Args[2])) {
 		queued, running := fmt.Sprint("/go/queued-", round), fmt.Sprint("/go/running-", round)
-		must(other.MkdirAll(ctx, queued, gridlog.Attrs{}))
-		must(other.Create(ctx, queued+"/lock", gridlog.Attrs{}))
-		lease := must(holder.Acquire(ctx, queued+"/lock", 3*time.Second))
+		lock, pause := queued+"/lock", 1200*time.Millisecond
+		if os.Getenv("DEEP") != "" {
+			lock, pause = queued+strings.Repeat("/"+strings.Repeat("d", 250), 16)+"/", 2200*time.Millisecond
+			lock += strings.Repeat("f", 4096-len(lock))
+		}
+		must(other.MkdirAll(ctx, path.Dir(lock), gridlog.Attrs{}))
+		must(other.Create(ctx, lock, gridlog.Attrs{}))
+		lease := must(holder.Acquire(ctx, lock, 3*time.Second))
 		must(0, other.Rename(ctx, queued, running, gridlog.RenameOptions{}))
-		time.Sleep(1200 * time.Millisecond)
+		time.Sleep(pause)
+		must(0, lease.Context().Err())
 		must(0, other.DeleteAll(ctx, running, gridlog.If{BreakLeases: true}))
 		<-lease.Context().Done()
 		if lease.Release(ctx) == nil {
