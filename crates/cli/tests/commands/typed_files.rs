@@ -86,6 +86,49 @@ fn a_name_with_half_a_surrogate_pair_is_dropped_and_named() {
 }
 
 #[test]
+fn a_listing_whose_columns_are_out_of_step_is_refused_and_a_name_with_numbers_is_kept() {
+    let shell = Shell::with_cluster("--plain");
+    std::fs::create_dir_all(shell.path("tree/docs")).unwrap();
+    let list = |options: &[&str], form: &str| {
+        let mut find = std::process::Command::new("find");
+        find.arg(shell.path("tree")).args(options).args(["-printf", form]);
+        shell.write("list", find.output().unwrap().stdout);
+    };
+    let (whole, below) = (&[][..], &["-mindepth", "1"][..]);
+    for (options, columns) in [
+        (whole, "%U %G %T@ %P//%l"),
+        (below, "%U %G %T@ %P//%l"),
+        (below, "%U %G %Ts %P"),
+        (below, "%U %G %T@ %p"),
+        (below, "%n %U %G %T@ %P"),
+        (below, "%U:%G %A@ %T@ %P//%l"),
+        (below, "%U:%G %n %Ts %P//%l"),
+        (whole, "%U:%G %T@ %u %P//%l"),
+        (whole, "%U:%G %T@ %P %n"),
+        (whole, "%U:%G %T@ %P\t%n"),
+    ] {
+        for (end, flag) in [(r"\0", ""), (r"\n", "--newlines")] {
+            list(options, &format!("%y %s %m {columns}{end}"));
+            shell.fail(&format!("import list {flag} --into /v"), "1 seems to have more columns");
+        }
+    }
+    assert_eq!(shell.run("ls"), "");
+
+    let names = ["1700000000 dump", "1700000000.5 dump", "2024 01 report", "1700000000.1234567890"];
+    for (index, name) in names.iter().enumerate() {
+        for owner_and_time in ["0:0 1700000001.0000000000", "0:0 1700000001", "0:0 0.000"] {
+            shell.write("list", format!("f 0 644 {owner_and_time} {name}//\0"));
+            shell.run(&format!("import list --into /v{index}"));
+            assert_eq!(shell.run(&format!("ls /v{index} --zero")), format!("{name}\0"));
+            shell.run(&format!("rm -r /v{index}"));
+        }
+    }
+    shell.write("list", "/\0f 0 644 0 5 1700000000.1234567890 a\0");
+    shell.run("import list --into /v");
+    assert_eq!(shell.run("ls /v --zero"), "1700000000.1234567890 a\0");
+}
+
+#[test]
 fn a_listing_in_another_format_is_refused_and_an_odd_name_is_kept() {
     let shell = Shell::with_cluster("--plain");
     for (listing, complaint) in [

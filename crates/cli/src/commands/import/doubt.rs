@@ -10,6 +10,7 @@ use super::listing::is_record;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Doubt {
     Columns,
+    OutOfStep,
     StraySpace,
     JoinedLines,
 }
@@ -31,8 +32,53 @@ impl Doubt {
         if later_lines.any(|line| line.iter().any(|&it| it != b'/') && is_record(line)) {
             return Some(Doubt::JoinedLines);
         }
+        if !record.starts_with(b"/") && is_out_of_step(record, path) {
+            return Some(Doubt::OutOfStep);
+        }
         (is_line && path.trim_ascii() != path).then_some(Doubt::StraySpace)
     }
+}
+
+/// How many digits a number has before and after its point.
+#[derive(Clone, Copy)]
+struct Digits {
+    whole: usize,
+    decimals: usize,
+}
+
+impl Digits {
+    /// A time since 1973 has so many digits before its point, and find(1) prints as many after it.
+    const OF_A_TIME: usize = 9;
+    const EXPORTED_DECIMALS: usize = 3;
+
+    fn of(word: &[u8]) -> Option<Digits> {
+        let whole = word.iter().take_while(|it| it.is_ascii_digit()).count();
+        let fraction = word[whole..].strip_prefix(b".").unwrap_or(&word[whole..]);
+        (whole > 0 && fraction.iter().all(u8::is_ascii_digit))
+            .then_some(Digits { whole, decimals: fraction.len() })
+    }
+}
+
+/// Whether a record of the form `KIND SIZE MODE OWNER MTIME PATH` seems to have a column too many.
+fn is_out_of_step(record: &[u8], path: &[u8]) -> bool {
+    let mut fields = record.split(|&it| it == b' ').skip(3);
+    let has_group = fields.next().is_some_and(|owner| owner.contains(&b':'));
+    let Some(mtime) = fields.next().and_then(Digits::of) else { return false };
+    if has_group && mtime.decimals == Digits::EXPORTED_DECIMALS {
+        return false;
+    }
+    // A name may begin with whole seconds, so those count only if MTIME could be another column.
+    let may_be_another_column =
+        mtime.decimals == 0 && (!has_group || mtime.whole < Digits::OF_A_TIME);
+    let is_time = |it: Digits| {
+        it.decimals >= Digits::OF_A_TIME || it.whole >= Digits::OF_A_TIME && may_be_another_column
+    };
+    let words = path.split_inclusive(|&it| it == b' ');
+    let mut leading_numbers = words.map_while(|it| Digits::of(it.strip_suffix(b" ")?));
+    // find(1) begins with the top directory, whose empty path leaves a column's separator at an end.
+    let is_top_with_a_column = record.starts_with(b"d ")
+        && [path.first(), path.last()].into_iter().flatten().any(|it| b" \t".contains(it));
+    leading_numbers.any(is_time) || is_top_with_a_column
 }
 
 /// Names often hold a comma or a space, but seldom a tab, or a number in a field of its own.
@@ -68,6 +114,10 @@ impl fmt::Display for Doubt {
         f.write_str(match self {
             Doubt::Columns => {
                 "seems to have columns after its path, which would be part of the name"
+            }
+            Doubt::OutOfStep => {
+                "seems to have more columns than KIND SIZE MODE OWNER[:GROUP] MTIME PATH, so one of \
+                 them would be part of the name"
             }
             Doubt::JoinedLines => {
                 "seems to be several records with newlines between them, which would be one name"
