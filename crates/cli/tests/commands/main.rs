@@ -2,6 +2,7 @@
 
 mod authorities;
 mod bad_input;
+mod export;
 mod files;
 mod harness;
 mod hosts;

@@ -92,6 +92,20 @@ impl Watch {
         Ok(Some(Event { position, change, written }))
     }
 
+    /// The next change at or before `last`, which the log must have reached. It does not pause
+    /// between its questions.
+    pub async fn next_through(&mut self, last: Position) -> Result<Option<Event>, WatchError> {
+        while self.position() < last {
+            self.feed.skip_pause();
+            if self.unread.is_empty() {
+                self.unread = self.advance().await?.into();
+            } else {
+                return self.poll().await;
+            }
+        }
+        Ok(None)
+    }
+
     /// The next changes, which may be none. It moves on only if it succeeds.
     async fn advance(&mut self) -> Result<Vec<(Position, Vec<u8>)>, WatchError> {
         let (copy, feed) = (|change: &[u8]| Some(change.to_vec()), &mut self.feed);

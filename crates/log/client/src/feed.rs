@@ -138,6 +138,11 @@ impl<R: Reader> Feed<R> {
         self.pauses = pauses;
     }
 
+    /// Lets the next round begin at once.
+    pub fn skip_pause(&mut self) {
+        self.next_round = self.client.now();
+    }
+
     pub fn filter(&self) -> &[u8] {
         &self.filter
     }
