@@ -36,8 +36,9 @@ class Cursor:
             request = self._request(wait=True)
             try:
                 return await self._advance(request)
-            except errors.NotFound:
-                # One that has lost its wait gets this of a stream that has yet to be made, too.
+            except (errors.NotFound, errors.Trimmed):
+                # A retry has lost its wait, and `last_delete` counts only with one. So it may get
+                # these of a stream that has yet to be made, or was made above a forgotten one.
                 if request.wait:
                     raise
 

@@ -84,6 +84,38 @@ def test_a_follower_goes_on_waiting_for_its_stream_after_a_failed_attempt(files,
     assert next(stream.follow()) == (0, b"a")
 
 
+@pytest.mark.parametrize("misses_a_record", [False, True])
+def test_a_follower_that_retries_across_a_forget_fails_only_if_it_has_missed_records(
+    cluster, files, monkeypatch, misses_a_record
+):
+    stream, attempt, reads = files.stream("acme/orders"), Gateway.attempt, itertools.count()
+    cursor = Cursor(stream._operations._read, stream.name, None)
+    stream.append([b"old"])
+    stream.delete()
+    assert finish(cursor.wait()).first == 1
+    # Forgetting a longer stream of the same partition raises the position at which this one is made.
+    neighbour = files.stream("acme/48303")
+    neighbour.append([b""] * 5)
+    neighbour.delete()
+    assert finish(cursor.wait()).first == 1
+
+    def pausing_once(gateway, method, request, deadline):
+        if method == "Read" and next(reads) == 0:
+            if misses_a_record:
+                stream.append([b"missed"])
+                stream.delete()
+            cluster.run("stream", "forget", "acme")
+            assert stream.append([b"new"]).start == 5
+            raise errors.Unknown("the gateway did not answer")
+        return attempt(gateway, method, request, deadline)
+
+    monkeypatch.setattr(Gateway, "attempt", pausing_once)
+    if misses_a_record:
+        pytest.raises(errors.Trimmed, finish, cursor.wait())
+    else:
+        assert finish(cursor.wait()).records == [b"new"]
+
+
 def test_a_smaller_page_has_at_least_one_record(files):
     files.stream("acme/orders").append([bytes(100)] * 5)
     for wait in [False, True]:

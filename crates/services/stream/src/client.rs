@@ -290,7 +290,10 @@ impl Follower {
     /// Asks once, without waiting. The page may be empty, and is `None` until the stream exists.
     pub async fn poll(&mut self) -> Result<Option<Page>, Error> {
         let (from, began) = (self.next, Instant::now());
-        let op = match self.streams.client.format() >= Some(LogFormat::V5) {
+        // A new client may take over a `last_delete` before it has learned the format.
+        let can_follow =
+            self.last_delete.is_some() || self.streams.client.format() >= Some(LogFormat::V5);
+        let op = match can_follow {
             true => Op::Follow { from, last_delete: self.last_delete },
             false => Op::Read { from, max_bytes: MAX_PAGE_BYTES },
         };
