@@ -97,6 +97,7 @@ def salvage(cluster, recorder, stale):
 
     Nothing has been written for seconds, so a backup that succeeds must have everything. Gives its place and times, or None."""
     replicas, place = cluster.named("replica"), cluster.folder / "salvaged"
+    addresses = ",".join(cluster.nodes[name]["address"] for name in replicas)
     cluster.close()
     for name in stale:
         cluster.roll_back(name)
@@ -105,7 +106,7 @@ def salvage(cluster, recorder, stale):
         for name in replicas:
             cluster.start(name)
         wait_for(answers, 30)
-        backup = cluster.program.spawn("backup", "--from-replicas", "--to", place)
+        backup = cluster.program.spawn("backup", "--from-replicas", "--replicas", addresses, "--to", place)
         wait_for(lambda: backup.poll() is not None, 3)
     said = "".join(backup.communicate(timeout=120))
     recorder.note("salvage", status=backup.returncode, said=said)

@@ -49,9 +49,10 @@ class SalvageFaults(Faults):
 
     def salvage(self, t0, was_moving):
         """Takes the command's advice to copy unevenly, but never gives up a write. What it then copies must have every write from before `t0`."""
+        addresses = ",".join(self.cluster.nodes[name]["address"] for name in self.cluster.named("replica"))
         for flags in [], ["--uneven"]:
             place = self.cluster.folder / f"salvaged-{self.recorder.now():.2f}"
-            said = self.cluster.program.run("backup", "--from-replicas", "--to", place, "--timeout", 5, *flags)
+            said = self.cluster.program.run("backup", "--from-replicas", "--replicas", addresses, "--to", place, "--timeout", 5, *flags)
             self.recorder.note("salvage", place=place.name, flags=flags, was_moving=was_moving, status=said.returncode, said=said.stdout + said.stderr)
             if said.returncode == 0:
                 self.backups.append((place, t0, self.recorder.now()))

@@ -97,6 +97,12 @@ class Cluster(Programs):
         """The first members whose names begin so."""
         return [name for name in self.members if name.startswith(prefix)]
 
+    def salvage(self, *without):
+        """The command that copies all the replicas but these. The others must be running."""
+        replicas = [it for name, it in self.members.items() if "replica" in it["roles"] and name not in without]
+        command = ["backup", "--from-replicas", "--replicas", ",".join(it["address"] for it in replicas)]
+        return command + (["--without", ",".join(without)] if without else [])
+
     def tune(self, **settings):
         tune(self.config, **settings)
 

@@ -13,7 +13,7 @@ use gridlog_protocol::{PartitionId, Role};
 use crate::backup::{fill_bulk, wait_for_checkpoints};
 use crate::health::expect;
 use crate::moves::{begin_move, log_start_of_move};
-use crate::salvage::from_only;
+use crate::salvage::{from_only, salvage};
 use crate::site::{LONG, Site, eventually, sharded};
 
 const VOLUMES: [&str; 4] = ["/a", "/b", "/c", "/d"];
@@ -92,8 +92,8 @@ async fn replicas_that_have_stopped_as_of_another_log_give_a_backup_of_theirs() 
     let client = Cluster::new(site.nodes.config()).unwrap().client().with_timeout(LONG);
     Namespace::from(client).mkdir("/new").await.unwrap();
 
-    site.refuses("backup --from-replicas --to earlier", &earlier.to_string());
-    site.run(&format!("backup --from-replicas --log {earlier} --to earlier"));
+    site.refuses(&salvage(&site, "--to earlier"), &earlier.to_string());
+    site.run(&salvage(&site, &format!("--log {earlier} --to earlier")));
     site.run("backup --to running");
     site.nodes.kill_all();
     assert!(
@@ -205,7 +205,7 @@ async fn a_replica_that_stopped_during_a_checkpoint_is_passed_over_or_copied_une
         (replicas(it).flat_map(|it| it.log).count() == 2).then_some(())
     })
     .await;
-    let backup = "backup --from-replicas --without replica-0-2 --to whole";
+    let backup = &salvage(&site, "--without replica-0-2 --to whole");
     site.refuses(backup, "would lack later writes that replica-0-1 has");
     assert!(!site.run(&format!("{backup} --allow-dropped")).contains("UNEVEN"));
     let new = Site::restored(site.command("restore --from whole --generation 2"), "--plain").await;

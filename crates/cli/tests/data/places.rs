@@ -11,7 +11,7 @@ use gridlog_protocol::Slot;
 use crate::bucket::Bucket;
 use crate::earlier_log::wait_until_saved;
 use crate::generations::{copy, race, records, with_a_file};
-use crate::salvage::{from_only, start_and_load};
+use crate::salvage::{from_only, salvage, start_and_load};
 use crate::site::{LONG, Site, gridlog, refuses, succeed};
 
 const NOTED: &str = "generation 1 has been used by a restore on this machine";
@@ -42,7 +42,7 @@ async fn generations_rise_through_restores_from_places_that_are_not_side_by_side
     site.run("backup --to a/copy");
     restore_above_the_last(&site, "a/copy", 1);
     site.run("backup --to b/copy");
-    site.run("backup --from-replicas --to c/copy");
+    site.run(&salvage(&site, "--to c/copy"));
     for (place, next) in ["b", "a", "c", "b"].into_iter().zip(2..) {
         restore_above_the_last(&site, &format!("{place}/copy"), next);
     }

@@ -9,6 +9,7 @@ use gridlog_protocol::Role;
 
 use crate::earlier_log::wait_until_saved;
 use crate::health::{change, expect};
+use crate::salvage::salvage;
 use crate::site::{LONG, Site, eventually, sharded};
 
 /// A cluster that has replaced two of its three acceptors, so that its first members are no quorum.
@@ -101,7 +102,7 @@ async fn replicas_give_a_backup_at_new_addresses() {
     readdress(&mut site);
     site.nodes.names_with(Role::Replica).iter().for_each(|name| site.nodes.start(name).unwrap());
     site.wait_for("the replicas", |survey| (survey.up().count() == 4).then_some(())).await;
-    site.run("backup --from-replicas --allow-dropped --to saved");
+    site.run(&salvage(&site, "--allow-dropped --to saved"));
     let new = Site::restored(site.command("restore --from saved --generation 1"), "--plain").await;
     new.files.stat("/v/kept").await.unwrap();
 }

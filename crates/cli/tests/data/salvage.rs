@@ -1,11 +1,14 @@
 //! A backup from replicas has every write that they have, or else fails.
 
 use std::fs;
+use std::time::SystemTime;
 
+use chrono::{DateTime, SubsecRound, Utc};
 use gridlog_backup::{Manifest, Place};
 use gridlog_client::admin::Survey;
-use gridlog_cluster::{Layout, Process};
+use gridlog_cluster::{Config, Layout, Process};
 use gridlog_metadata::api::partition_of;
+use serde_json::Value;
 
 use crate::backup::{fill_bulk, wait_for_checkpoints};
 use crate::earlier_log::{replicas, wait_until_saved};
@@ -15,9 +18,9 @@ use crate::site::{Site, eventually, sharded};
 
 const BEHIND: &str = "replica-0-0";
 const AHEAD: &str = "replica-0-1";
-const BACKUP: &str = "backup --from-replicas --to saved";
+const BACKUP: &str = "--to saved";
 /// For replicas that may have been killed during a checkpoint.
-const LENIENT_BACKUP: &str = "backup --from-replicas --uneven --allow-dropped --to saved";
+const LENIENT_BACKUP: &str = "--uneven --allow-dropped --to saved";
 
 /// Only [`AHEAD`] has `/bulk/late`, and only [`BEHIND`] is running.
 async fn with_one_replica_behind() -> Site {
@@ -31,6 +34,16 @@ async fn with_one_replica_behind() -> Site {
     site.nodes.kill_all();
     start_and_load(&mut site, &[BEHIND]).await;
     site
+}
+
+/// The command that copies every replica that runs.
+pub fn salvage(site: &Site, flags: &str) -> String {
+    let status: Value = serde_json::from_str(&site.run("status --json")).unwrap();
+    let is_replica = |node: &&Value| node["roles"].as_array().unwrap().contains(&"replica".into());
+    let nodes = status["nodes"].as_array().unwrap().iter();
+    let running = nodes.filter(is_replica).filter(|node| node["up"] == true);
+    let addresses = Vec::from_iter(running.map(|node| node["address"].as_str().unwrap()));
+    format!("backup --from-replicas --replicas {} {flags}", addresses.join(","))
 }
 
 /// The command that copies these replicas, and does without all others.
@@ -67,9 +80,11 @@ async fn a_replica_that_is_loading_is_waited_for() {
     site.nodes.kill_all();
     start_and_load(&mut site, &[BEHIND]).await;
 
+    // Beforehand, so that the backup begins at once. The other replica is found through this one.
+    let backup = salvage(&site, BACKUP);
     site.nodes.start(AHEAD).unwrap();
     site.wait_for("it to answer", |it| (replicas(it).count() == 2).then_some(())).await;
-    site.run(BACKUP);
+    site.run(&backup);
     let new = Site::restored(
         site.command("restore --from saved --generation 1"),
         "--replicas 1 --lanes 1",
@@ -81,7 +96,7 @@ async fn a_replica_that_is_loading_is_waited_for() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_that_is_down_or_damaged_is_left_out_only_by_name() {
     let mut site = with_one_replica_behind().await;
-    site.refuses(BACKUP, &format!("{AHEAD} does not answer"));
+    site.refuses(&salvage(&site, BACKUP), &format!("{AHEAD} does not answer"));
 
     let manifest = site.nodes.data_dir(AHEAD).join("replica/base");
     let mut bytes = fs::read(&manifest).unwrap();
@@ -89,10 +104,10 @@ async fn a_replica_that_is_down_or_damaged_is_left_out_only_by_name() {
     bytes[middle] ^= 1;
     fs::write(manifest, bytes).unwrap();
     start_and_load(&mut site, &[AHEAD]).await;
-    site.refuses(BACKUP, &format!("{AHEAD} has a damaged checkpoint"));
-    site.refuses(&format!("{BACKUP} --without replica-01"), "no replica is named");
+    site.refuses(&salvage(&site, BACKUP), &format!("{AHEAD} has a damaged checkpoint"));
+    site.refuses(&salvage(&site, &format!("{BACKUP} --without replica-01")), "no replica is named");
     assert!(
-        site.run(&format!("{LENIENT_BACKUP} --without {AHEAD}"))
+        site.run(&salvage(&site, &format!("{LENIENT_BACKUP} --without {AHEAD}")))
             .contains(&format!("{BEHIND} ends"))
     );
 }
@@ -103,8 +118,8 @@ async fn a_replica_that_was_outvoted_is_left_out_only_by_name() {
     let folder = site.nodes.data_dir(AHEAD).join("replica");
     fs::rename(folder.join("sound"), folder.join("outvoted-1")).unwrap();
     start_and_load(&mut site, &[AHEAD]).await;
-    site.refuses(BACKUP, &format!("{AHEAD} has diverged"));
-    site.run(&format!("{LENIENT_BACKUP} --without {AHEAD}"));
+    site.refuses(&salvage(&site, BACKUP), &format!("{AHEAD} has diverged"));
+    site.run(&salvage(&site, &format!("{LENIENT_BACKUP} --without {AHEAD}")));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -114,8 +129,8 @@ async fn a_replica_that_was_outvoted_is_copied_only_if_the_operator_trusts_it() 
     fs::rename(folder.join("sound"), folder.join("outvoted-1")).unwrap();
     start_and_load(&mut site, &[AHEAD]).await;
     let alone = format!("{LENIENT_BACKUP} --without {BEHIND}");
-    site.refuses(&alone, "--trust");
-    site.run(&format!("{alone} --trust {AHEAD}"));
+    site.refuses(&salvage(&site, &alone), "--trust");
+    site.run(&salvage(&site, &format!("{alone} --trust {AHEAD}")));
     let new = Site::restored(
         site.command("restore --from saved --generation 1"),
         "--replicas 1 --lanes 1",
@@ -151,9 +166,9 @@ async fn a_journal_that_is_damaged_before_its_end_is_copied_only_by_consent() {
         bytes[start..start + PAGE_BYTES].iter_mut().for_each(|byte| *byte = !*byte);
         fs::write(journal, bytes).unwrap();
         start_and_load(&mut site, &[BEHIND]).await;
-        site.refuses(BACKUP, "damaged before its end");
+        site.refuses(&salvage(&site, BACKUP), "damaged before its end");
         if place == "bulk" {
-            site.run(&format!("{BACKUP} --allow-dropped"));
+            site.run(&salvage(&site, &format!("{BACKUP} --allow-dropped")));
             let new =
                 Site::restored(site.command("restore --from saved --generation 1"), "--plain")
                     .await;
@@ -167,7 +182,7 @@ async fn a_replica_with_an_empty_folder_does_not_stand_in_the_way() {
     let mut site = with_one_replica_behind().await;
     fs::remove_dir_all(site.nodes.data_dir(AHEAD)).unwrap();
     start_and_load(&mut site, &[AHEAD]).await;
-    site.run(LENIENT_BACKUP);
+    site.run(&salvage(&site, LENIENT_BACKUP));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -183,9 +198,9 @@ async fn a_shard_that_is_behind_costs_the_others_their_writes_only_by_consent() 
     site.nodes.kill_all();
     start_and_load(&mut site, &[&ahead, &behind]).await;
 
-    site.refuses(BACKUP, &format!("would lack later writes that {ahead} has"));
-    site.run("backup --from-replicas --allow-dropped --to early");
-    site.run(&format!("{BACKUP} --uneven"));
+    site.refuses(&salvage(&site, BACKUP), &format!("would lack later writes that {ahead} has"));
+    site.run(&salvage(&site, "--allow-dropped --to early"));
+    site.run(&salvage(&site, &format!("{BACKUP} --uneven")));
     let new = Site::restored(site.command("restore --from saved --generation 1"), "--plain").await;
     new.files.stat("/v/late").await.unwrap();
 }
@@ -200,7 +215,7 @@ async fn later_slots_without_writes_need_no_consent() {
     site.wait_for("idle slots", has_gone_on).await;
     site.nodes.kill_all();
     start_and_load(&mut site, &["replica-0-0", "replica-1-0"]).await;
-    site.run(BACKUP);
+    site.run(&salvage(&site, BACKUP));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -233,10 +248,10 @@ async fn a_journal_that_has_lost_its_end_is_copied_only_by_consent() {
         for _ in 0..2 {
             site.nodes.kill_all();
             start_and_load(&mut site, &[BEHIND]).await;
-            site.refuses(BACKUP, "has lost its end");
+            site.refuses(&salvage(&site, BACKUP), "has lost its end");
         }
         if fault != "removed" {
-            site.run(&format!("{BACKUP} --allow-dropped"));
+            site.run(&salvage(&site, &format!("{BACKUP} --allow-dropped")));
         }
     }
 }
@@ -244,12 +259,13 @@ async fn a_journal_that_has_lost_its_end_is_copied_only_by_consent() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_that_has_just_been_acknowledged_is_waited_for() {
     let site = Site::with_long_journals(&Layout { replicas: Some(1), ..sharded(1) }).await;
+    let backup = salvage(&site, "--to");
     // A replica saves a few times a second, so one try could pass by luck.
     for number in 0..8 {
         site.files.mkdir(&format!("/v{number}")).await.unwrap();
         let applied = site.wait_for("a replica", |it| replicas(it).map(|it| it.applied).max());
         let (applied, name) = (applied.await, format!("saved-{number}"));
-        site.run(&format!("backup --from-replicas --to {name}"));
+        site.run(&format!("{backup} {name}"));
         let place = Place::new(site.dir.path().join(name).to_str().unwrap()).unwrap();
         let slot = Manifest::read(&place).await.unwrap().slot;
         assert!(slot >= applied, "the backup is of slot {slot}, and {applied} had been applied");
@@ -257,7 +273,23 @@ async fn a_write_that_has_just_been_acknowledged_is_waited_for() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "salvage-misses-replicas-that-were-added")]
+async fn a_salvage_says_when_its_last_slot_was_written() {
+    let mut site = Site::with_long_journals(&Layout { replicas: Some(1), ..sharded(2) }).await;
+    let now = || DateTime::<Utc>::from(SystemTime::now());
+    let before = now().trunc_subsecs(0);
+    site.files.mkdir("/v").await.unwrap();
+    wait_until_saved(&site).await;
+    site.nodes.kill_all();
+    let stopped = now();
+    start_and_load(&mut site, &["replica-0-0", "replica-1-0"]).await;
+
+    let said = site.run(&salvage(&site, LENIENT_BACKUP));
+    let times = said.lines().filter_map(|line| line.split_once("which was written at "));
+    let times = Vec::from_iter(times.map(|(_, time)| time.parse::<DateTime<Utc>>().unwrap()));
+    assert!(times.len() == 2 && times.iter().all(|it| (before..=stopped).contains(it)), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_old_folders_of_a_whole_shard_are_not_taken_for_their_successors() {
     let mut site = Site::new(&Layout { replicas: Some(1), ..sharded(1) }).await;
     site.nodes.config().save(site.dir.path().join("first.toml")).unwrap();
@@ -274,7 +306,7 @@ async fn the_old_folders_of_a_whole_shard_are_not_taken_for_their_successors() {
     let old = site.command(&format!("--config first.toml node --name {first} --data old"));
     let _old =
         Process::spawn(old, fs::File::create(site.dir.path().join("old.log")).unwrap()).unwrap();
-    let backup = format!("--config first.toml {BACKUP}");
+    let backup = format!("--config first.toml backup --from-replicas {BACKUP}");
     eventually("the old folder is found", || {
         let outcome = site.command(&backup).output().unwrap();
         assert!(
@@ -305,13 +337,15 @@ async fn an_old_folder_is_not_taken_for_the_replicas_that_have_replaced_it() {
     let present = site.replicas(0);
     start_and_load(&mut site, &Vec::from_iter(present.iter().map(String::as_str))).await;
 
-    let backup = format!("--config first.toml {BACKUP}");
+    let backup = format!("--config first.toml backup --from-replicas {BACKUP}");
     site.refuses(&backup, "give their addresses with --replicas");
     let old = site.command(&format!("--config first.toml node --name {} --data old", first[0]));
     let _old =
         Process::spawn(old, fs::File::create(site.dir.path().join("old.log")).unwrap()).unwrap();
+    let old_address = &Config::load(site.dir.path().join("first.toml")).unwrap().first;
+    let old_address = &old_address.nodes[&old_address.id_of(&first[0]).unwrap()].address;
     eventually("the old folder is found", || {
-        let said = site.command(&backup).output().unwrap().stderr;
+        let said = site.command(&format!("{backup} --replicas {old_address}")).output().unwrap().stderr;
         String::from_utf8_lossy(&said).contains("--without")
     })
     .await;

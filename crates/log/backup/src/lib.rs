@@ -208,8 +208,8 @@ pub enum Error {
     LostShard { shard: ShardId, log: LogId, names: String },
     #[error(
         "some replicas cannot be copied, and may have writes that the others lack: {faults}. Start \
-         or mend them. If replicas have been added or replaced since these last ran, give the address \
-         of each that runs with --replicas. Otherwise do without what they hold by giving --without {names}"
+         or mend them. If replicas have been added or replaced since these last ran, start those too, \
+         and add them to --replicas. Otherwise do without what they hold by giving --without {names}"
     )]
     Unaccounted { faults: String, names: String },
     #[error(
@@ -219,16 +219,13 @@ pub enum Error {
     )]
     LacksVolumes(ShardId),
     #[error(
-        "only {running} answered, of the {known} replicas that are known. A replica that was replaced \
-         while it was down does not know its successors, which have the later writes. So start every \
-         replica that you have, and give all their addresses with --replicas HOST:PORT,..."
+        "a backup from replicas needs --replicas HOST:PORT,... A replica that was replaced while it was \
+         down does not know its successors, which have the later writes. So start every replica that \
+         you have, and give their addresses with --replicas. `gridlog status --all` lists those that \
+         it can find. Look on your machines for the folders of any that were added later (see \"When \
+         the acceptors are lost\" in docs/backup.md)"
     )]
-    MembershipInDoubt { running: String, known: usize },
-    #[error(
-        "no node answers at the addresses in the configuration; start the replicas, and if they are \
-         not first members, give their addresses with --replicas HOST:PORT,..."
-    )]
-    NoReplicaFound,
+    ReplicasNeeded,
     #[error("no node of this cluster answers at {0}; start it, or correct --replicas")]
     SilentReplica(String),
     #[error("no replica is named {0:?}; correct --without")]

@@ -96,8 +96,7 @@ impl Source for Remote<'_> {
             answer.ok_or_else(|| Error::SilentReplica(address.clone()))
         };
         let known = try_join_all(addresses.iter().map(ask)).await?;
-        let found = admin::memberships_around(self.cluster, known).await;
-        if found.is_empty() { Err(Error::NoReplicaFound) } else { Ok(found) }
+        Ok(admin::memberships_around(self.cluster, known).await)
     }
 
     async fn membership_of(

@@ -32,7 +32,7 @@ def scenario() -> tuple[bool, str]:
         cluster.start("replica-0-0")
         cluster.start("replica-1-0", folder=None if CONTROL else cluster.path("image"))
         wait_for(20, lambda: sum(it["up"] for it in cluster.nodes().values()) == 2, "the replicas did not start")
-        is_saved, said = cluster.outcome("backup", "--from-replicas", "--uneven", "--allow-dropped", "--to", backup)
+        is_saved, said = cluster.outcome(*cluster.salvage(), "--uneven", "--allow-dropped", "--to", backup)
     has_manifest = os.path.exists(f"{backup}/manifest.json")
     restores = site.outcome("restore", "--from", backup, "--check")[0]
     line = f"succeeded: {is_saved}; has a manifest: {has_manifest}; restores: {restores}; {short(said)}"

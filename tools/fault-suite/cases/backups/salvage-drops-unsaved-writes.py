@@ -36,7 +36,7 @@ def scenario():
     old.fill("/acme", FILES)
     old.kill(*old.named("acceptor"))
 
-    salvage = ["backup", "--from-replicas", "--to"]
+    salvage = [*old.salvage(), "--to"]
     done = old.attempt(*salvage, site.path("backups", "first"), "--timeout", "5")
     if done.returncode == 0:
         names = names_in("first")

@@ -50,7 +50,7 @@ def scenario():
         if CONTROL or replica["name"] == "replica-0-1":
             wait_for(60, lambda: "loading the checkpoint" not in status(replica), "a replica did not load")
     need_luck(CONTROL or "loading the checkpoint" in status(replicas[1]), "the replica loaded too quickly")
-    done = old.attempt("backup", "--from-replicas", "--to", site.path("backups", "last"))
+    done = old.attempt(*old.salvage(), "--to", site.path("backups", "last"))
     if done.returncode != 0:
         need(not CONTROL, short(done.stderr))
         return False, "the backup refused: " + short(done.stderr)

@@ -36,7 +36,7 @@ def scenario():
     for shard in range(2):
         old.start(f"replica-{shard}-0")
     time.sleep(3)
-    old.run("backup", "--from-replicas", "--uneven", "--to", site.path("backups", "last"))
+    old.run(*old.salvage(), "--uneven", "--to", site.path("backups", "last"))
     said = site.restore(site.path("backups", "last"), "new")
     need(CONTROL or "volume acme" in said, "the restore found no disagreement")
     new = Launched(name="new")

@@ -39,7 +39,7 @@ def scenario():
         cluster.kill(*cluster.members)
         cluster.start(behind, *cluster.named("replica-1"))
         time.sleep(2)
-        cluster.run("backup", "--from-replicas", "--uneven", "--without", ",".join(lost), "--to", backup)
+        cluster.run(*cluster.salvage(*lost), "--uneven", "--to", backup)
     site.restore(backup, "restored")
     with Launched(name="restored") as cluster:
         ask, hidden, absent = cluster.client(), [], []

@@ -48,12 +48,8 @@ def scenario():
         if "replica" in node["roles"]:
             own, http = [node[key].replace("192.0.2.", "198.51.100.") for key in ("address", "http")]
             cluster.start(node["name"], flags=["--listen", own, "--http-listen", http])
-    saved = within(
-        8,
-        lambda: (
-            cluster.attempt("backup", "--from-replicas", "--to", site.path("backup"), "--timeout", "3").returncode == 0
-        ),
-    )
+    salvage = [word.replace("192.0.2.", "198.51.100.") for word in cluster.salvage()]
+    saved = within(8, lambda: cluster.attempt(*salvage, "--to", site.path("backup"), "--timeout", "3").returncode == 0)
     return True, (
         f"{len(dead)} of {len(cluster.members)} nodes exit, and `backup --from-replicas` "
         f"{'works' if saved else 'fails too'}: {said}"

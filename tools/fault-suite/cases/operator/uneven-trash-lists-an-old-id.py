@@ -35,7 +35,7 @@ def scenario():
             shutil.move(cluster.path("early"), cluster.checkpoints(EARLY))
         cluster.start(*cluster.named("replica"))
         time.sleep(2)
-        cluster.run("backup", "--from-replicas", "--uneven", "--to", backup)
+        cluster.run(*cluster.salvage(), "--uneven", "--to", backup)
     site.restore(backup, "restored")
     with Launched(name="restored") as cluster:
         client = cluster.client()

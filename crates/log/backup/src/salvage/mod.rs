@@ -39,7 +39,7 @@ pub struct Salvage<'a> {
     /// It may be left out if all the replicas have the same.
     pub log: Option<LogId>,
     pub extent: Extent,
-    /// The addresses of all the running replicas, if the operator has given them.
+    /// The addresses of all the running replicas. It must not be empty.
     pub addresses: &'a [String],
     /// The names of replicas that are neither waited for nor copied.
     pub without: &'a [String],
@@ -77,6 +77,9 @@ pub struct Salvaged {
     pub replicas: BTreeMap<String, Slot>,
     /// The furthest slot that each shard has. What is after the manifest's slot is not in the backup.
     pub ends: BTreeMap<ShardId, Slot>,
+    /// The last slot that was copied of each shard, with the leader's wall clock then, in milliseconds
+    /// since 1970. It shows the operator a copy of old folders. A slot that no journal has lacks a time.
+    pub copied: BTreeMap<ShardId, (Slot, Option<u64>)>,
 }
 
 /// Copies what the running replicas have of one log.
@@ -99,6 +102,9 @@ pub async fn salvage_if(
     progress: &ProgressBar,
     check: impl AsyncFnOnce(&Manifest) -> Result<(), Error>,
 ) -> Result<Salvaged, Error> {
+    if order.addresses.is_empty() {
+        return Err(Error::ReplicasNeeded);
+    }
     let cluster = &cluster.clone().with_routes(());
     check_machine(config, cluster).await?;
     place.check_empty().await?;
@@ -132,11 +138,15 @@ async fn salvage_from(
         check_nothing_moved_is_dropped(source, replicas, &goals).await?;
     }
 
+    let mut copied = BTreeMap::new();
+    for (&shard, &goal) in goals.iter().filter(|&(_, &goal)| goal != Uneven::LOST) {
+        copied.insert(shard, (goal, replicas.wall_ms_at(source, shard, goal).await));
+    }
     let manifest = copy(source, plan, (log, last), found, goals, order).await?;
     check(&manifest).await?;
     let manifest = finish(source, plan.place, manifest).await?;
     let replicas = found.iter().map(|(&node, it)| (last.name_of(node).into(), it.end(last)));
-    Ok(Salvaged { manifest, log, replicas: replicas.collect(), ends })
+    Ok(Salvaged { manifest, log, replicas: replicas.collect(), ends, copied })
 }
 
 /// Fails if a replica has writes that a backup up to `goals` would lack.

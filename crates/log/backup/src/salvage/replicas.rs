@@ -6,8 +6,8 @@
 //!
 //! One that has diverged is copied only if the operator says that it is right, and does without its peers.
 //!
-//! Without acceptors, nothing proves that a membership is the last. One that at most half of its replicas
-//! answer for may be that of an old folder, so the operator must then say where all the running ones are.
+//! Without acceptors, nothing proves that a membership is the last: the old folders of replicas that were
+//! replaced look like a cluster that died before that. So the operator says where all the running ones are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ptr;
@@ -101,8 +101,6 @@ pub(super) struct Replicas {
     pub log: LogId,
     pub last: Arc<Membership>,
     pub found: BTreeMap<NodeId, Found>,
-    /// The replicas of `last` that run, whether or not they can be copied.
-    answering: Vec<NodeId>,
     answer_patience: Duration,
 }
 
@@ -133,20 +131,8 @@ impl Replicas {
         while let Some(later) = replicas.later_membership(source).await {
             replicas = Replicas::find_with(Some(later), config, source, order).await?;
         }
-        if order.addresses.is_empty() {
-            replicas.check_majority_answers()?;
-        }
         replicas.wait_until_saved(source, order).await?;
         Ok(replicas)
-    }
-
-    fn check_majority_answers(&self) -> Result<(), Error> {
-        let known = self.last.nodes.values().filter(|member| member.shard.is_some()).count();
-        if 2 * self.answering.len() > known {
-            return Ok(());
-        }
-        let running = Vec::from_iter(self.answering.iter().map(|&node| self.last.name_of(node)));
-        Err(Error::MembershipInDoubt { running: running.join(", "), known })
     }
 
     /// `logged` is a membership that was found in a journal.
@@ -190,12 +176,7 @@ impl Replicas {
         }
         let log = log?;
         found.retain(|_, replica| replica.log == log);
-        let answering = last.nodes.keys().copied().filter(|&node| {
-            let report = reports.get(&(node, last.nodes[&node].address.clone()));
-            report.is_some_and(|it| it.membership.is_some())
-        });
-        let answering = answering.collect();
-        Ok(Replicas { log, last, found, answering, answer_patience: order.answer_patience() })
+        Ok(Replicas { log, last, found, answer_patience: order.answer_patience() })
     }
 
     /// The latest membership in any journal, if it is later than `last`. A node saves its membership
@@ -244,6 +225,22 @@ impl Replicas {
     /// The furthest slot that any replica of `shard` has saved.
     pub fn end_of(&self, shard: ShardId) -> Option<Slot> {
         self.found.values().filter(|it| it.shard == shard).map(|it| it.end(&self.last)).max()
+    }
+
+    /// What the leader's wall clock read at `slot`, in milliseconds since 1970, if a journal of `shard` has it.
+    pub async fn wall_ms_at(&self, source: &impl Source, shard: ShardId, slot: Slot) -> Option<u64> {
+        let (after, through) = (Slot(slot.0.checked_sub(1)?), slot);
+        for (&node, _) in self.found.iter().filter(|(_, it)| it.shard == shard) {
+            let question = Question::Between { after, through };
+            if let Ok(mut reader) = self.connect(source, node).await
+                && let Ok(Answer::Slots { values, .. }) =
+                    source.ask(&mut reader, question, self.answer_patience).await
+                && let Some(value) = values.first().filter(|it| it.stamp.wall_ms > 0)
+            {
+                return Some(value.stamp.wall_ms);
+            }
+        }
+        None
     }
 
     /// A slot at or after the last change of placement.

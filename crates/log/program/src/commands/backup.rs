@@ -30,11 +30,11 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     timeout: Duration,
     /// Copy what the running replicas have, without any acceptor or leader. This is for a cluster
-    /// whose acceptors are lost, or whose log has begun again
+    /// whose acceptors are lost, or whose log has begun again. It needs --replicas
     #[arg(long)]
     from_replicas: bool,
-    /// The address of every running replica. It is needed if no node in the configuration knows of
-    /// them all, or if at most half of the replicas answer
+    /// The address of every running replica, which --from-replicas needs. Include those that were added
+    /// after the configuration was written
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "from_replicas")]
     replicas: Vec<String>,
     /// Which log to copy, if the replicas are of more than one
@@ -114,13 +114,18 @@ async fn from_replicas(
         let scratch = scratch_folder().map_err(|error| io::Error::other(format!("{error:#}")))?;
         (machine.check_volumes)(place, manifest, scratch.path(), progress).await
     };
-    let Salvaged { manifest, log, replicas, ends } =
+    let Salvaged { manifest, log, replicas, ends, copied } =
         salvage_if(config, cluster, &order, place, progress, check).await?;
     say!("copied the replicas of log {log}")?;
     replicas.iter().try_for_each(|(name, end)| say!("{name} ends at slot {end}"))?;
     for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
         say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
     }
+    for (shard, (slot, wall_ms)) in copied {
+        let time = wall_ms.map_or("a time that no journal shows".into(), super::audit::time);
+        say!("shard {shard} is copied up to slot {slot}, which was written at {time}")?;
+    }
+    say!("if the cluster served after that, find its later replicas and take the backup again")?;
     Ok(manifest)
 }
 
