@@ -345,7 +345,8 @@ async fn an_old_folder_is_not_taken_for_the_replicas_that_have_replaced_it() {
     let old_address = &Config::load(site.dir.path().join("first.toml")).unwrap().first;
     let old_address = &old_address.nodes[&old_address.id_of(&first[0]).unwrap()].address;
     eventually("the old folder is found", || {
-        let said = site.command(&format!("{backup} --replicas {old_address}")).output().unwrap().stderr;
+        let said =
+            site.command(&format!("{backup} --replicas {old_address}")).output().unwrap().stderr;
         String::from_utf8_lossy(&said).contains("--without")
     })
     .await;

@@ -227,24 +227,40 @@ impl Replay<'_> {
         Ok(Replayed { disputed, last_position, undecided })
     }
 
-    /// Replays an uneven backup once beforehand, to compare its shards. Gives `None` for any other.
+    /// Replays an uneven backup beforehand to compare its shards, and once more if they disagree. Gives
+    /// `None` for any other.
     async fn find_repairs<S: StateMachine, F: Fs>(
         self,
         scratch: &F,
     ) -> Result<Option<Repairs>, Error> {
-        let Some(uneven) = &self.manifest.uneven else { return Ok(None) };
-        self.progress.inc_length(self.manifest.size_bytes());
+        let Some(Uneven { owners, .. }) = &self.manifest.uneven else { return Ok(None) };
         let mut comparison = Comparison::default();
+        self.visit::<S, F>(owners, scratch, |id, end, it| comparison.add(id, end, it)).await?;
+        let mut settlement = comparison.finish();
+        if settlement.has_disputes() {
+            self.visit::<S, F>(owners, scratch, |id, end, it| settlement.add(id, end, it)).await?;
+        }
+        Ok(Some(settlement.finish(self.old.generation().last_position())))
+    }
+
+    /// Replays each shard, and shows `visit` a copy of each partition with the position at which it ends.
+    async fn visit<S: StateMachine, F: Fs>(
+        self,
+        owners: &ShardMap,
+        scratch: &F,
+        mut visit: impl FnMut(PartitionId, Position, &mut S),
+    ) -> Result<(), Error> {
+        self.progress.inc_length(self.manifest.size_bytes());
         for copy in &self.manifest.shards {
             let files = scratch.folder(&copy.shard.to_string())?;
             let source_shard = load::<S, F>(self, copy, files.clone()).await?;
             let end = source_shard.global().last_position();
-            for mut snapshot in source_shard.snapshots(&uneven.owners).into_iter().flatten() {
-                comparison.add(snapshot.partition(), end, snapshot.machine_mut());
+            for mut snapshot in source_shard.snapshots(owners).into_iter().flatten() {
+                visit(snapshot.partition(), end, snapshot.machine_mut());
             }
             files.list()?.iter().try_for_each(|name| files.remove(name))?;
         }
-        Ok(Some(comparison.finish(self.old.generation().last_position())))
+        Ok(())
     }
 }
 

@@ -228,7 +228,12 @@ impl Replicas {
     }
 
     /// What the leader's wall clock read at `slot`, in milliseconds since 1970, if a journal of `shard` has it.
-    pub async fn wall_ms_at(&self, source: &impl Source, shard: ShardId, slot: Slot) -> Option<u64> {
+    pub async fn wall_ms_at(
+        &self,
+        source: &impl Source,
+        shard: ShardId,
+        slot: Slot,
+    ) -> Option<u64> {
         let (after, through) = (Slot(slot.0.checked_sub(1)?), slot);
         for (&node, _) in self.found.iter().filter(|(_, it)| it.shard == shard) {
             let question = Question::Between { after, through };

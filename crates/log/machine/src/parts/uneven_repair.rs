@@ -39,6 +39,9 @@ pub trait UnevenRepair: StateMachine {
 
     /// Lists the items that only one partition may have. It is for those that are too many for
     /// [`add_unique_ids`](Self::add_unique_ids), or of which one copy must keep its ID.
+    ///
+    /// If anything is disputed, it is called again after [`settle_claims`](Self::settle_claims). It should
+    /// then leave out the items that no request can reach.
     fn items(&self) -> Vec<Items> {
         Vec::new()
     }

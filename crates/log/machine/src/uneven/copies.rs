@@ -15,11 +15,10 @@ pub struct Items {
     pub ids: Vec<u64>,
 }
 
-/// A copy of an item other than its *original*. Among the copies in groups that are not disputed, the
-/// original is the newest live one, or else the newest.
+/// A copy of an item other than its *original*, which is the newest live copy, or else the newest.
 ///
-/// A copy in a disputed group is never an original, since the repair may drop it or leave it out of reach.
-/// So an item that has only such copies has no duplicates.
+/// A copy in a disputed group is the original only if no other group has one, since the operator is told
+/// to give such a group up.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Duplicate {
     pub id: u64,
@@ -54,6 +53,10 @@ impl Inventory {
         self.0.push(PackedItems { partition, as_of, group, are_live, gaps: gaps.into() });
     }
 
+    pub fn remove(&mut self, groups: &BTreeSet<String>) {
+        self.0.retain(|it| !groups.contains(&*it.group));
+    }
+
     /// Gives out unused positions from `last_unused` downwards. The order of the additions does not matter.
     pub fn duplicates(
         mut self,
@@ -64,7 +67,6 @@ impl Inventory {
         self.0.sort_by_cached_key(|it| {
             (is_disputed(it), Reverse((it.are_live, it.as_of)), it.partition, it.group.clone())
         });
-        let undisputed = self.0.partition_point(|it| !is_disputed(it));
         let mut unread = Vec::from_iter(self.0.iter().map(|it| &it.gaps[..]));
         let mut next_of = |list: usize, last: u64| {
             codec::take(&mut unread[list]).ok().map(|gap: u64| Reverse((last + gap, list)))
@@ -76,7 +78,7 @@ impl Inventory {
         while let Some(Reverse((id, list))) = heads.pop() {
             heads.extend(next_of(list, id));
             let Some((_, first)) = original.filter(|&(its_id, _)| its_id == id) else {
-                original = (list < undisputed).then_some((id, list));
+                original = Some((id, list));
                 continue;
             };
             let PackedItems { partition, as_of, ref group, are_live: is_live, .. } = self.0[list];

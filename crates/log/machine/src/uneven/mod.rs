@@ -1,7 +1,8 @@
 //! Finds what the partitions of an uneven backup disagree about, and repairs them.
 //!
 //! The partitions of such a backup are as of different positions. Each is first shown to a
-//! [`Comparison`], and then given to the [`Repairs`] that follow from it.
+//! [`Comparison`]. If anything is disputed, each is shown to the [`Settlement`] too. Last, each is given
+//! to the [`Repairs`] that follow from those.
 
 mod copies;
 
@@ -28,13 +29,25 @@ pub struct Disputed {
     pub repairs: Vec<String>,
 }
 
-pub struct Repairs {
+/// What the partitions disagree about, and all that is needed to settle it.
+struct Verdict {
     /// See [`add_shared_state`](crate::parts::UnevenRepair::add_shared_state).
     disputed: BTreeSet<String>,
     /// See [`add_unique_ids`](crate::parts::UnevenRepair::add_unique_ids).
     ambiguous: BTreeSet<u64>,
     /// See [`claims`](crate::parts::UnevenRepair::claims).
     claims: Vec<Vec<u8>>,
+}
+
+/// Lists the items of disputed things anew, as they are once the claims are settled. Settling may drop an
+/// item's copy or leave it out of reach, and such a copy must not displace one that can be used.
+pub struct Settlement {
+    verdict: Verdict,
+    inventory: Inventory,
+}
+
+pub struct Repairs {
+    verdict: Verdict,
     duplicates: BTreeMap<PartitionId, Vec<Duplicate>>,
     report: Disputed,
 }
@@ -50,29 +63,58 @@ impl Comparison {
         self.claims.extend((S::PARTS.uneven_repair.claims)(partition));
     }
 
-    /// `last_unused` lies far beyond the end of the backup's log, and before the start of the restored one.
-    pub fn finish(self, last_unused: Position) -> Repairs {
-        let Comparison { mut totals, mut ids, claims, inventory } = self;
+    pub fn finish(self) -> Settlement {
+        let Comparison { mut totals, mut ids, claims, mut inventory } = self;
         totals.retain(|_, total| *total != 0);
         ids.sort_unstable();
         ids.dedup();
         let repeated = ids.chunk_by(|a, b| a.0 == b.0).filter(|meanings| meanings.len() > 1);
         let ambiguous = repeated.map(|meanings| meanings[0].0).collect();
         let disputed = BTreeSet::from_iter(totals.into_keys());
-        let duplicates = inventory.duplicates(&disputed, last_unused);
-        let report = Disputed { names: disputed.clone(), repairs: Vec::new() };
-        Repairs { disputed, ambiguous, claims, duplicates, report }
+        inventory.remove(&disputed);
+        Settlement { verdict: Verdict { disputed, ambiguous, claims }, inventory }
+    }
+}
+
+impl Verdict {
+    fn settle<S: StateMachine>(&self, partition: &mut S) {
+        (S::PARTS.uneven_repair.reconcile)(partition, &self.disputed);
+        (S::PARTS.uneven_repair.settle_claims)(partition, &self.claims);
+    }
+}
+
+impl Settlement {
+    /// If not, no partition need be [added](Self::add).
+    pub fn has_disputes(&self) -> bool {
+        !self.verdict.disputed.is_empty()
+    }
+
+    /// Takes a copy of what the [`Comparison`] was shown, and changes it. It must then be thrown away.
+    pub fn add<S: StateMachine>(&mut self, id: PartitionId, as_of: Position, copy: &mut S) {
+        self.verdict.settle(copy);
+        for items in (S::PARTS.uneven_repair.items)(copy) {
+            if self.verdict.disputed.contains(&*items.group) {
+                self.inventory.add(id, as_of, items);
+            }
+        }
+    }
+
+    /// `last_unused` lies far beyond the end of the backup's log, and before the start of the restored one.
+    pub fn finish(self, last_unused: Position) -> Repairs {
+        let Settlement { verdict, inventory } = self;
+        let duplicates = inventory.duplicates(&verdict.disputed, last_unused);
+        let report = Disputed { names: verdict.disputed.clone(), repairs: Vec::new() };
+        Repairs { verdict, duplicates, report }
     }
 }
 
 impl Repairs {
     pub fn apply<S: StateMachine>(&mut self, id: PartitionId, partition: &mut S) {
-        (S::PARTS.uneven_repair.reconcile)(partition, &self.disputed);
-        (S::PARTS.uneven_repair.settle_claims)(partition, &self.claims);
+        self.verdict.settle(partition);
         let duplicates = self.duplicates.remove(&id).unwrap_or_default();
         (S::PARTS.uneven_repair.resolve_duplicates)(partition, &duplicates, &mut self.report);
-        if !self.ambiguous.is_empty() {
-            (S::PARTS.uneven_repair.replace_ids)(partition, &self.ambiguous);
+        if !self.verdict.ambiguous.is_empty() {
+            (S::PARTS.uneven_repair.replace_ids)(partition, &self.verdict.ambiguous);
         }
     }
 

@@ -208,12 +208,12 @@ impl Backup {
 
     async fn make_host(&self, config: &Config, data: &Path, args: &Args) -> anyhow::Result<()> {
         check_made_for(&self.place, &self.manifest, config)?;
-        // Release 0.2 repairs an uneven backup differently, and another host might restore with it.
+        // Earlier releases repair an uneven backup differently, and another host might restore with it.
         ensure!(
             self.manifest.uneven.is_none()
-                || config.first.format >= gridlog_protocol::LogFormat::V5,
-            "every host must repair an uneven backup alike, so its new cluster cannot be of log \
-             format 4; make the configuration again with this release, and restore every host with it"
+                || config.first.format >= gridlog_protocol::LogFormat::V6,
+            "every host must repair an uneven backup alike, so its new cluster cannot be of a log \
+             format before 6; make the configuration again with this release, and restore every host with it"
         );
         let members = members_on(config, args.host.as_deref())?;
         let grounds = if args.unrecorded { Grounds::Unrecorded } else { Grounds::Recorded };

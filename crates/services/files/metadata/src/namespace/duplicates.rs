@@ -1,7 +1,7 @@
 //! Separates the copies of an entry that an [uneven](super::uneven) backup has in two places.
 //!
 //! - The newest copy that is in the tree keeps its ID, its version and its lease. One in a disputed volume
-//!   does not count for that, since no request may reach it.
+//!   does so only if there is no other, and one that no request can reach does not count at all.
 //! - Any other in the tree becomes an entry of its own, so that no guard matches both. The operator is told,
 //!   since a store may name contents by the ID.
 //! - A file's copy in a trash is dropped. It would be reported dead when it expires, though the file lives.
@@ -16,7 +16,7 @@ use super::trash::{NOTE_VERSION, id_in_trash};
 use crate::api::ROOT_PARTITION;
 use crate::hidden::{TRASH, is_hidden};
 use crate::path::Path;
-use crate::store::Record;
+use crate::store::{DirectoryId, Record};
 
 fn is_entry(record: &Record) -> bool {
     !record.is_placeholder() && record.version != NOTE_VERSION
@@ -29,11 +29,26 @@ impl Namespace {
         names.filter(|name| name.starts_with(TRASH) || !is_hidden(name.as_bytes())).collect()
     }
 
+    /// A partition of a disputed volume may have names in a range that has been settled on another.
+    fn for_each_entry_in_reach(
+        &self,
+        top: &str,
+        mut visit: impl FnMut(DirectoryId, &[u8], Record),
+    ) {
+        let is_disputed = self.is_disputed(Path::of_stored(&format!("/{top}")));
+        self.store.for_each_entry_in(top, |parent, name, record| {
+            let owner =
+                || self.layout.owner(Path::of_stored(&self.store.path_of_entry(parent, name)));
+            if is_entry(&record) && (!is_disputed || owner() == Some(self.partition)) {
+                visit(parent, name, record);
+            }
+        });
+    }
+
     pub(super) fn entry_ids(&self) -> Vec<Items> {
         let items_in = |top: &String| {
             let mut ids = Vec::new();
-            self.store
-                .for_each_entry_in(top, |_, _, it| ids.extend(is_entry(&it).then_some(it.id)));
+            self.for_each_entry_in_reach(top, |_, _, record| ids.push(record.id));
             Items { group: top.as_str().into(), are_live: !top.starts_with(TRASH), ids }
         };
         // The catalogue's entries are copies by design.
@@ -72,9 +87,8 @@ impl Namespace {
             let Some(mut by_id) = wanted.remove(top.as_str()) else {
                 continue;
             };
-            self.store.for_each_entry_in(&top, |parent, name, record| {
-                let duplicate =
-                    by_id.get_mut(&record.id).filter(|_| is_entry(&record)).and_then(Vec::pop);
+            self.for_each_entry_in_reach(&top, |parent, name, record| {
+                let duplicate = by_id.get_mut(&record.id).and_then(Vec::pop);
                 found.extend(
                     duplicate.map(|it| (self.store.path_of_entry(parent, name), record, it)),
                 );

@@ -357,6 +357,20 @@ impl Namespace {
         }
     }
 
+    /// Files the entry at `path`, at the top of a trash, under the ID that it has been given. Each holder
+    /// of a split directory does this, and only the home has the notes.
+    pub(super) fn refile_in_trash(&mut self, path: Path<'_>, id: u64) {
+        let (Some(old), trash) = (id_in_trash(path), path.parent().as_str()) else { return };
+        self.rename_in_place(path, Path::of_stored(&entry_path(trash, id)).name());
+        let note_path = |id| format!("{trash}/{}", note_name(id));
+        let Some(note) = self.hidden_record(&note_path(old)) else { return };
+        let queued = self.hidden_record(&queue_path(trash, &note)).expect("each note is queued");
+        self.remove_notes(trash, old);
+        let (note, queued) = (Record { id, ..note }, Record { id, ..queued });
+        self.set_entry(Path::of_stored(&note_path(id)), Some(&note));
+        self.set_entry(Path::of_stored(&queue_path(trash, &note)), Some(&queued));
+    }
+
     pub(super) fn remove_notes(&mut self, trash: &str, id: u64) {
         let path = format!("{trash}/{}", note_name(id));
         if let Some(note) = self.hidden_record(&path) {

@@ -10,7 +10,7 @@
 //! - In any split volume, a holder may have escrow that the home partition does not know of, and a
 //!   count may wait for a report that was lost. So all escrow is dropped, and counted afresh.
 //! - A directory whose rename was half done may be at two paths, with all that is below it. The layout
-//!   is keyed by ID, so each copy gets a new one.
+//!   is keyed by ID, so each copy gets a new one. A trash files its copy under that.
 //! - A file may be in two places, which [`duplicates`](super::duplicates) deals with. Both copies may name the
 //!   same contents, or the file may be in a queue too, so every volume stops [collecting](super::collection).
 //! - The catalogue and the holders keep copies of a volume's facts. They take the home's, by its claims.
@@ -24,10 +24,10 @@ use super::collection::QUEUE_ID;
 use super::trash::Disposal;
 use super::{Namespace, format_4};
 use crate::api::{Error, MAX_NUMBER, Op, partition_of, volume_of};
-use crate::hidden::{family_of, is_hidden};
+use crate::hidden::{TRASH, family_of, is_hidden};
 use crate::layout::{Ledger, Row, SplitDirectory};
 use crate::path::Path;
-use crate::store::{EntryId, Usage};
+use crate::store::{DirectoryId, EntryId, Usage};
 
 /// An ID is otherwise a position in the log. New ones are drawn from the upper half of all numbers,
 /// which a log does not reach.
@@ -101,7 +101,7 @@ impl Namespace {
 
     /// A new ID follows from the old one and the path, so the holders of a split directory agree on it.
     pub(super) fn renumber_directories(&mut self, ambiguous: &BTreeSet<u64>) {
-        let mut new_ids = BTreeMap::new();
+        let (mut new_ids, mut in_trashes) = (BTreeMap::new(), Vec::new());
         for directory in Vec::from_iter(self.store.all_directories()) {
             let old = self.store.directory(directory).id();
             if ambiguous.contains(&old.0) {
@@ -109,12 +109,22 @@ impl Namespace {
                 let new = new_id(xxh3_64_with_seed(&old.0.to_le_bytes(), path));
                 self.store.renumber(directory, new);
                 new_ids.insert(old, new);
+                in_trashes.extend(self.path_at_top_of_trash(directory).map(|path| (path, new)));
             }
         }
         let new = |id| new_ids.get(&id).copied().unwrap_or(id);
         let renumbered =
             |row: &Row| Row { id: new(row.id), parent: new(row.parent), ..row.clone() };
         self.layout = self.layout.below(EntryId::ROOT).map(|it| renumbered(&it.row)).collect();
+        // Last, since the IDs of the directories below these follow from their former paths.
+        for (path, id) in in_trashes {
+            self.refile_in_trash(Path::of_stored(&path), id.0);
+        }
+    }
+
+    fn path_at_top_of_trash(&self, directory: DirectoryId) -> Option<String> {
+        let path = self.store.path_of_directory(directory);
+        (path[1..].starts_with(TRASH) && Path::of_stored(&path).depth() == 2).then_some(path)
     }
 
     pub(super) fn is_disputed(&self, path: Path<'_>) -> bool {

@@ -39,10 +39,13 @@ impl Store {
         }
     }
 
-    pub fn path_of_entry(&self, parent: DirectoryId, name: &[u8]) -> String {
-        let above = self.upwards(parent, DirectoryId::ROOT).map(|it| it.name());
-        let names = Vec::from_iter([name].into_iter().chain(above));
+    pub fn path_of_directory(&self, directory: DirectoryId) -> String {
+        let names = Vec::from_iter(self.upwards(directory, DirectoryId::ROOT).map(|it| it.name()));
         names.iter().rev().flat_map(|name| ["/".into(), String::from_utf8_lossy(name)]).collect()
+    }
+
+    pub fn path_of_entry(&self, parent: DirectoryId, name: &[u8]) -> String {
+        format!("{}/{}", self.path_of_directory(parent), String::from_utf8_lossy(name))
     }
 
     /// A hash of a directory's path, which is the same in every partition.

@@ -45,7 +45,9 @@ fn reconcile(service: &mut Service, as_of: impl Fn(PartitionId) -> Position) -> 
     let (mut comparison, files) = (Comparison::default(), undisputed_files(service));
     service.partitions.iter().for_each(|(&id, it)| comparison.add(id, as_of(id), it));
     service.at.position.0 += 1 << 32;
-    let mut repairs = comparison.finish(Position(service.at.position.0 - 1));
+    let mut settlement = comparison.finish();
+    service.partitions.iter().for_each(|(&id, it)| settlement.add(id, as_of(id), &mut it.clone()));
+    let mut repairs = settlement.finish(Position(service.at.position.0 - 1));
     service.partitions.iter_mut().for_each(|(&id, it)| repairs.apply(id, it));
     service.partitions = crate::checkpoints::round_trip(service).partitions;
     assert!(undisputed_files(service).is_superset(&files), "the repair has lost a file");
@@ -324,6 +326,32 @@ fn entries_below(service: &mut Service, path: &str, found: &mut Vec<Attributes>)
     }
 }
 
+/// Directories whose own entries were lost all get version 1, so only files' versions are compared.
+fn assert_no_guard_matches_twice(service: &mut Service, seed: u64) {
+    let mut live = Vec::new();
+    entries_below(service, "/", &mut live);
+    assert_eq!(BTreeSet::from_iter(live.iter().map(|it| it.id)).len(), live.len(), "{seed}");
+    live.retain(|it| it.kind != Kind::Directory);
+    assert_eq!(BTreeSet::from_iter(live.iter().map(|it| it.version)).len(), live.len(), "{seed}");
+}
+
+fn listed_in_trash(service: &mut Service) -> Vec<TrashEntry> {
+    match service.run(Op::TrashList { path: "/v", after: None, limit: None }) {
+        Ok(Answer::Trash(page)) => page.entries,
+        _ => Vec::new(),
+    }
+}
+
+fn assert_trashes_list_true_ids(service: &Service, seed: u64) {
+    let (mut service, to) = (service.clone(), "/v/undeleted");
+    for TrashEntry { id, .. } in listed_in_trash(&mut service) {
+        let to = &format!("{to}-{id}");
+        if service.run(Op::Undelete { id, to }).is_ok() {
+            assert_eq!(service.stat(to).unwrap().id, id, "{seed}");
+        }
+    }
+}
+
 /// Does what the planner does for every partition, since a reaper's message may have been lost.
 fn reap_everywhere(service: &mut Service) {
     for id in Vec::from_iter(service.partitions.keys().copied()) {
@@ -336,7 +364,10 @@ fn reap_everywhere(service: &mut Service) {
 fn once_the_disputed_volumes_are_deleted_all_invariants_hold_and_no_live_file_is_reported_dead() {
     for seed in 0..seeds(150) {
         let (mut chooser, mut service) = (Chooser::new(seed), Service::new());
-        for volume in restore_at_random(&mut chooser, &mut service, busy_step) {
+        let disputed = restore_at_random(&mut chooser, &mut service, busy_step);
+        assert_no_guard_matches_twice(&mut service, seed);
+        assert_trashes_list_true_ids(&service, seed);
+        for volume in disputed {
             let deleted = service.run(purge(&format!("/{volume}")).ending_leases(EndedLeases::All));
             assert!(matches!(deleted, Ok(_) | Err(Error::NotFound)), "{seed}: {deleted:?}");
         }
@@ -394,7 +425,8 @@ fn a_file_whose_move_to_the_trash_is_half_done_is_not_reported_dead() {
         ["/v/a", "/v/d", "/v/z"].into_iter().for_each(|path| _ = it.run(delete_all(path)).unwrap());
     };
     assert!(restore(&mut service, A, delete_each).is_empty());
-    assert_eq!(service.trash(), ["/v/d", "/v/z"]);
+    // The list is in the order of IDs, and the directory has a new one.
+    assert_eq!(service.trash(), ["/v/z", "/v/d"]);
     service.run(ON).unwrap();
     service.keep(0);
     assert_eq!((service.collect(), service.audit("/v")), (vec![dead], (3, 20)));
@@ -414,6 +446,64 @@ fn of_a_file_in_two_places_only_the_newer_copy_keeps_its_id_its_version_and_its_
         let changed = service.run(resize(from, 1, None));
         assert!(matches!(changed, Ok(Answer::Changed { version }) if version > copy.version));
     }
+}
+
+#[test]
+fn a_directory_that_gets_a_new_id_in_a_trash_is_listed_and_expires_under_that_id() {
+    for is_split in [false, true] {
+        let mut service = Service::with(&["/v/", "/w/", "/w/d/", "/w/d/e/", "/w/d/z/"]);
+        service.keep(60);
+        let old = service.stat("/w/d").unwrap().id;
+        let disputed = restore(&mut service, partition_of("/w"), |it| {
+            it.run(rename("/w/d", "/v/d")).unwrap();
+            if is_split {
+                ["/v", "/v/d", "/v/d/z"].into_iter().for_each(|path| it.split(path));
+                it.transfer("/v/d", "m", None, A);
+                it.transfer("/v/d/z", "", None, B);
+            }
+            it.run(create("/v/d/z/f", 1)).and(it.run(delete_all("/v/d"))).unwrap();
+        });
+        assert!(disputed.is_empty());
+        check_invariants(service.partitions.values()).unwrap();
+        let [TrashEntry { id, ref path, .. }] = listed_in_trash(&mut service)[..] else { panic!() };
+        assert!(id != old && path == "/v/d");
+
+        let mut expired = service.clone();
+        expired.at.log_ms += 60_000;
+        reap_everywhere(&mut expired);
+        assert_eq!(expired.trash(), [""; 0]);
+        check_invariants(expired.partitions.values()).unwrap();
+
+        assert_eq!(service.run(Op::Undelete { id: old, to: "/v/d" }), Err(Error::NotFound));
+        service.run(Op::Undelete { id, to: "/v/d" }).unwrap();
+        assert_eq!(service.stat("/v/d").unwrap().id, id);
+        service.stat("/v/d/z/f").unwrap();
+        check_invariants(service.partitions.values()).unwrap();
+    }
+}
+
+#[test]
+fn the_copies_of_a_file_in_a_disputed_volume_have_ids_and_versions_of_their_own() {
+    let mut service = spread(&["/v/a"]);
+    let file = service.stat("/v/a").unwrap();
+    let disputed = restore(&mut service, A, |it| {
+        it.run(rename("/v/a", "/v/z")).unwrap();
+        it.transfer("/v", "g", Some("m"), B);
+    });
+    assert_eq!((disputed, service.stat("/v/z")), (vec!["v".into()], Ok(file)));
+    let copy = service.stat("/v/a").unwrap();
+    assert!(copy.id != file.id && copy.version != file.version);
+}
+
+#[test]
+fn a_file_in_a_range_with_two_owners_keeps_its_id_though_the_newer_copy_is_out_of_reach() {
+    let mut service = spread(&["/v/a", "/v/g"]);
+    let (file, old_home) = (service.stat("/v/g"), service.partition(home()).clone());
+    let disputed = restore(&mut service, A, |it| {
+        it.transfer("/v", "g", Some("m"), B);
+        it.partitions.insert(home(), old_home);
+    });
+    assert_eq!((disputed, service.stat("/v/g")), (vec!["v".into()], file));
 }
 
 /// `/v/a` and `/v/z` have one ID, and 10 and 7 bytes. Release 0.2 restored such files as they were.
