@@ -91,6 +91,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Counting requests, and recording orders](seeing-requests-and-orders.md)
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
+- [The operator gives the generation](the-operator-gives-the-generation.md): why a restore no longer chooses one
+- [Copies in disputed volumes](copies-in-disputed-volumes.md): which copy of a file keeps its ID in an uneven restore
 - [Regrouping the crates](regrouping.md), and three ways to split the client
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
 - [A small `StateMachine`](a-small-state-machine.md): optional parts without associated types

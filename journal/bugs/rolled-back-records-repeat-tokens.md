@@ -22,7 +22,7 @@ The first version wrote the note together with the records, and ignored every er
 | Ask the original cluster | A restore must work when that is gone |
 | Go by the clock, or by chance | Safety may not depend on a clock, and tokens must rise. There are only 32 generations |
 
-So the manual asks for `--generation` there. `a_generation_is_not_repeated_on_new_machines_after_its_records_were_rolled_back` is expected to fail.
+The first of those was later taken: see [the operator gives the generation](../the-operator-gives-the-generation.md).
 
 **Test.** `a_generation_is_not_repeated_after_every_record_of_it_was_rolled_back`. The other tests of generations run without a state folder, so that notes cannot hide a fault in the records.
 

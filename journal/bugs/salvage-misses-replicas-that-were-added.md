@@ -12,8 +12,12 @@ the last, so the command demands `--replicas` unless more than half of that memb
 
 **Options.** `seeds` could carry the addresses, but a list that was written years ago says nothing of what runs now. Demanding the addresses for every `--without` would also have broken the common case of one lost machine.
 
-**What remains.** If most replicas of an old membership were each replaced while down, and all those folders are started, and no node that knows better can be found, only `--replicas` finds the successors. The manual and the error say so.
+**The second fix.** The rule of halves failed when most replicas of an old membership had each been replaced while down. Their folders look exactly like a cluster that died before the replacement, so no
+rule can tell. Every salvage now needs `--replicas`, and the rule is deleted. The command prints the wall clock of each shard's last slot, which it reads from a replica's journal. Reading it from the finished backup would
+need the right to read the bucket, which a backup's credentials may lack.
 
-**Test.** `an_old_folder_is_not_taken_for_the_replicas_that_have_replaced_it`. The first script now stops at the refusal.
+**What remains.** An operator who lists only the old folders gets a copy of them. The printed time shows it, and a salvage destroys nothing.
 
-**Cost.** One more flag, which a salvage from half of the replicas or fewer must give.
+**Tests.** `an_old_folder_is_not_taken_for_the_replicas_that_have_replaced_it`, `the_old_folders_of_a_whole_shard_are_not_taken_for_their_successors` and `a_salvage_says_when_its_last_slot_was_written`.
+
+**Cost.** One flag.

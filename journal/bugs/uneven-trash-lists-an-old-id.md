@@ -6,4 +6,7 @@
 
 **Cause.** `renumber_directories` does not file the trash's entry and its notes under the new ID.
 
-**Open.** The case of this name shows it. No fix has been tried.
+**Fix.** It does so now, after all new IDs have been worked out, since those of the directories below follow from their former paths. Each holder of a split directory renames its own
+part, and needs no word from the home. [Copies in disputed volumes](../copies-in-disputed-volumes.md) were fixed with it.
+
+**Tests.** The case of this name, and `a_directory_that_gets_a_new_id_in_a_trash_is_listed_and_expires_under_that_id`, which also splits the directory.

@@ -12,9 +12,6 @@ that leads nowhere, so its restore asks for `--generation`. Restored clusters in
 
 **Options.** A new field in the manifest would make release 0.2.0 call the backup damaged. With the address, that release asks for a generation as well. Demanding every replica would have made each salvage with one lost machine ask.
 
-**What remains.** A backup that reached few replicas may be unknown to a later one that reaches the others. The restore of the first says to give the next restore a higher generation, and [the machine's own note](rolled-back-records-repeat-tokens.md) covers
-restores on one machine. A salvage that release 0.2.0 took has no such mark.
+**What remained.** A backup that reached few replicas could be unknown to a later one that reached the others. So that fix was deleted, and [the operator gives the generation](../the-operator-gives-the-generation.md).
 
-**Test.** `a_backup_from_a_replica_that_never_heard_of_an_earlier_place_needs_a_generation` and `a_cluster_that_descends_from_a_backup_of_release_0_1_cannot_know_its_places`.
-
-**Cost.** Such a cluster and its descendants need `--generation` at every restore. A backup waits up to 20 s if half of the replicas are frozen.
+**Test.** `a_backup_that_most_replicas_never_heard_of_does_not_have_its_generation_repeated`.
