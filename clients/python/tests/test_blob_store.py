@@ -139,10 +139,12 @@ def test_no_blob_is_lost_or_leaked_through_a_restore(new_cluster, tmp_path, are_
         assert not files.dead_page("/acme").entries
 
     new.env["XDG_STATE_HOME"] = str(tmp_path)
-    said = new.run("restore", "--from", tmp_path / "backup", "--dir", new.folder, "--generation", "1")
+    said = new.run(
+        "restore", "--from", tmp_path / "backup", "--dir", new.folder, "--generation", "1"
+    )
     first, last = map(int, re.search(r"from (\d+) to (\d+)", said).groups())
     try:
-        new.spawn("up", "--dir", new.folder, "--generation", "1")
+        new.spawn("up", "--dir", new.folder)
         gateway = new.spawn("gateway", "--listen", "127.0.0.1:0")
         with gridlog.Client([gateway], timeout=LONG) as files:
             store, pages = stores_of(files)
