@@ -9,9 +9,12 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
   Those that are still open are among the [known issues](../README.md#known-issues). Older entries below may describe a limit that one of these fixes has removed
 - [What the fixes cost](cost-of-the-fixes.md) in speed and availability, and every change of format or protocol
 
+[Prototypes and models](prototypes/README.md) keeps the code of designs that were tried before release 0.4.
+
 **The protocol**
 
 - [A restarted acceptor rejoins through an election](rejoining-by-election.md)
+- [The limits of the fault model](limits-of-the-fault-model.md): five proofs checked, and what they do not cover
 - [Telling a second format from a late first start](formatting-twice.md)
 - [Giving the log an identity](log-identity.md)
 - [One rule to keep logs apart](keeping-logs-apart.md)
@@ -22,6 +25,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Cut links](cut-links.md): falling back from the short path, and a leader that gives way
 - [Lasting faults](lasting-faults.md): routing by the state of the links behind each peer
 - [Simulating lasting faults](simulating-lasting-faults.md): bad disks and links that stay, and service meanwhile
+- [Simulating a reverted machine](simulating-reverts.md), by running its seed a second time
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Going round slow machines](slow-machines.md): spare proxy leaders paid, and second answers mostly did not
 - [Batches size themselves by who must receive them](fan-in.md)
@@ -87,6 +91,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Counting requests, and recording orders](seeing-requests-and-orders.md)
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
 - [Generations](generations.md): why a restore cannot repeat a fencing token
+- [The operator gives the generation](the-operator-gives-the-generation.md): why a restore no longer chooses one
+- [Copies in disputed volumes](copies-in-disputed-volumes.md): which copy of a file keeps its ID in an uneven restore
 - [Regrouping the crates](regrouping.md), and three ways to split the client
 - [Naming the state machine](naming-the-state-machine.md), and [claiming ports](claiming-ports.md)
 - [A small `StateMachine`](a-small-state-machine.md): optional parts without associated types

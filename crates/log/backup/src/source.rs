@@ -61,7 +61,7 @@ pub trait Source {
     ) -> impl Future<Output = Result<Answer, admin::Error>>;
 
     /// Tells the cluster that it has a backup in `place`, and returns the addresses of all its
-    /// records of generations. With none, a restore of that backup must be given a generation.
+    /// records of generations.
     fn register(&self, _: &Place, _: &Manifest) -> impl Future<Output = BTreeSet<String>> {
         async { BTreeSet::new() }
     }
@@ -96,8 +96,7 @@ impl Source for Remote<'_> {
             answer.ok_or_else(|| Error::SilentReplica(address.clone()))
         };
         let known = try_join_all(addresses.iter().map(ask)).await?;
-        let found = admin::memberships_around(self.cluster, known).await;
-        if found.is_empty() { Err(Error::NoReplicaFound) } else { Ok(found) }
+        Ok(admin::memberships_around(self.cluster, known).await)
     }
 
     async fn membership_of(

@@ -50,12 +50,12 @@ def scenario():
         if CONTROL or replica["name"] == "replica-0-1":
             wait_for(60, lambda: "loading the checkpoint" not in status(replica), "a replica did not load")
     need_luck(CONTROL or "loading the checkpoint" in status(replicas[1]), "the replica loaded too quickly")
-    done = old.attempt("backup", "--from-replicas", "--to", site.path("backups", "last"))
+    done = old.attempt(*old.salvage(), "--to", site.path("backups", "last"))
     if done.returncode != 0:
         need(not CONTROL, short(done.stderr))
         return False, "the backup refused: " + short(done.stderr)
 
-    site.run("restore", "--from", site.path("backups", "last"), "--dir", site.path("new"), "--base-port", site.ports())
+    site.restore(site.path("backups", "last"), "new")
     restored = Launched(name="new").ask("quota_get", path="/acme").get("used_names", 0)
     if restored < acknowledged:
         said = short(done.stdout + done.stderr).replace(site.root, "")

@@ -39,8 +39,8 @@ def scenario():
         cluster.kill(*cluster.members)
         cluster.start(behind, *cluster.named("replica-1"))
         time.sleep(2)
-        cluster.run("backup", "--from-replicas", "--uneven", "--without", ",".join(lost), "--to", backup)
-    site.run("restore", "--from", backup, "--dir", site.path("restored"), "--base-port", site.ports())
+        cluster.run(*cluster.salvage(*lost), "--uneven", "--to", backup)
+    site.restore(backup, "restored")
     with Launched(name="restored") as cluster:
         ask, hidden, absent = cluster.client(), [], []
         for volume in VOLUMES:

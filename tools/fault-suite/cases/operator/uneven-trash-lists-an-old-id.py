@@ -35,8 +35,8 @@ def scenario():
             shutil.move(cluster.path("early"), cluster.checkpoints(EARLY))
         cluster.start(*cluster.named("replica"))
         time.sleep(2)
-        cluster.run("backup", "--from-replicas", "--uneven", "--to", backup)
-    site.run("restore", "--from", backup, "--dir", site.path("restored"), "--base-port", site.ports())
+        cluster.run(*cluster.salvage(), "--uneven", "--to", backup)
+    site.restore(backup, "restored")
     with Launched(name="restored") as cluster:
         client = cluster.client()
         listed = client.must("trash_list", path="/b")["entries"][0]["id"]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use gridlog_backup::{
-    Extent, Manifest, Place, Salvage, Salvaged, Uneven, mark_as_original, salvage_if, take,
+    Extent, Manifest, Place, Salvage, Salvaged, Uneven, link_records, salvage_if, take,
 };
 use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
@@ -30,11 +30,11 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     timeout: Duration,
     /// Copy what the running replicas have, without any acceptor or leader. This is for a cluster
-    /// whose acceptors are lost, or whose log has begun again
+    /// whose acceptors are lost, or whose log has begun again. It needs --replicas
     #[arg(long)]
     from_replicas: bool,
-    /// The address of every running replica. It is needed if no node in the configuration knows of
-    /// them all, or if at most half of the replicas answer
+    /// The address of every running replica, which --from-replicas needs. Include those that were added
+    /// after the configuration was written
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "from_replicas")]
     replicas: Vec<String>,
     /// Which log to copy, if the replicas are of more than one
@@ -66,11 +66,9 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
             false => take(&config, &cluster, &place, args.timeout, &progress).await?,
             true => from_replicas(&args, &config, &cluster, &place, machines, &progress).await?,
         };
-        if let Err(error) = mark_as_original(&place, &manifest).await {
-            progress.suspend(|| eprintln!("warning: a restore will need --generation: {error}"));
-        } else if manifest.may_miss_places() {
-            let why = "the cluster may have backups in places that this one does not know of";
-            progress.suspend(|| eprintln!("warning: a restore will need --generation: {why}"));
+        if let Err(error) = link_records(&place, &manifest).await {
+            let harm = "restores from other places may not see the generations used from here";
+            progress.suspend(|| eprintln!("warning: {harm}: {error}"));
         }
         let members = cluster.directory().membership().unwrap_or_else(|| config.membership());
         if !admin::record_backup(&cluster, &members, &format!("slot {} to {place}", manifest.slot))
@@ -116,13 +114,18 @@ async fn from_replicas(
         let scratch = scratch_folder().map_err(|error| io::Error::other(format!("{error:#}")))?;
         (machine.check_volumes)(place, manifest, scratch.path(), progress).await
     };
-    let Salvaged { manifest, log, replicas, ends } =
+    let Salvaged { manifest, log, replicas, ends, copied } =
         salvage_if(config, cluster, &order, place, progress, check).await?;
     say!("copied the replicas of log {log}")?;
     replicas.iter().try_for_each(|(name, end)| say!("{name} ends at slot {end}"))?;
     for (shard, end) in ends.into_iter().filter(|&(_, end)| end > manifest.slot) {
         say!("shard {shard} goes on to slot {end}, but another shard lacks those slots")?;
     }
+    for (shard, (slot, wall_ms)) in copied {
+        let time = wall_ms.map_or("a time that no journal shows".into(), super::audit::time);
+        say!("shard {shard} is copied up to slot {slot}, which was written at {time}")?;
+    }
+    say!("if the cluster served after that, find its later replicas and take the backup again")?;
     Ok(manifest)
 }
 
