@@ -507,10 +507,10 @@ reap() {
     + \" the slowest write beside them took \(max * 1000 | round) ms\"" "$scratch/answers"
 }
 
-# roll RATE SECONDS: under load, a third of the nodes at a time get the program that
-# `tools/next-release/build.py --optimized` makes, and then the upgrade is finished.
+# roll RATE SECONDS [WORKLOAD]: under load, a third of the nodes at a time get the program GRIDLOG_NEXT,
+# and then the upgrade is finished. By default it is what `tools/next-release/build.py --optimized` makes.
 roll() {
-  local next=${GRIDLOG_NEXT:-target/next-release/gridlog} begin running third name pids
+  local next=${GRIDLOG_NEXT:-target/next-release/gridlog} mix=workloads/${3:-larchmont}.toml begin running third name pids
   start_cluster ${LAYOUT:---shards 2 --replicas 3 --lanes 4 --batchers 3 --unbatchers 3}
   load $mix
   begin=$((EPOCHSECONDS + 2))

@@ -1,6 +1,7 @@
 """A cluster whose nodes run two releases: the last one, which tools/old-releases builds, and this one.
 
-With NEXT=1 they are this one and the stand-in for the next, which tools/next-release builds.
+With NEXT=1 they are this one and the stand-in for the next, which tools/next-release builds. Releases before the last
+cannot run beside this one, so a `Stopped` cluster gets it on all its nodes at once.
 """
 
 import os
@@ -13,10 +14,11 @@ from .case import need, say, short, wait_for
 from .cluster import THREE_HOSTS, Hosts
 from .programs import PROGRAM
 
-LAST = os.path.abspath(os.environ.get("GRIDLOG_LAST", "target/old-releases/format-4"))
+LAST = os.path.abspath(os.environ.get("GRIDLOG_LAST", "target/old-releases/format-5"))
+FORMAT_3, FORMAT_4 = (os.path.abspath(f"target/old-releases/format-{it}") for it in (3, 4))
 NEXT = os.path.abspath(os.environ.get("GRIDLOG_NEXT", "target/next-release/gridlog"))
 IS_TO_NEXT = os.environ.get("NEXT") == "1"
-OLD, NEW, NEW_FORMAT = (PROGRAM, NEXT, 6) if IS_TO_NEXT else (LAST, PROGRAM, 5)
+OLD, NEW, NEW_FORMAT = (PROGRAM, NEXT, 7) if IS_TO_NEXT else (LAST, PROGRAM, 6)
 # The stand-in adds this to the version that `set_attr` gives.
 NEW_VERSIONS = 1 << 52
 
@@ -27,13 +29,13 @@ class Releases(Hosts):
     program = OLD
 
     def __init__(self, flags: str = "--shards 2", hosts: list[str] = THREE_HOSTS) -> None:
-        need(os.path.exists(OLD), "run tools/old-releases/build first")
+        need(os.path.exists(self.program), "run tools/old-releases/build first")
         need(os.path.exists(NEW), "run tools/next-release/build.py first")
         layout = f"--tls --lanes 1 {flags}".split()
         super().__init__(*layout, hosts=hosts, settings={"journal_floor_kib": 256, "memory_limit_mib": 1024})
-        self.installed: dict[str, str] = dict.fromkeys(self.members, OLD)
+        self.installed: dict[str, str] = dict.fromkeys(self.members, self.program)
 
-    def spawn(self, *args: Any, program: str = OLD, env: Any = None, **more: Any) -> Any:
+    def spawn(self, *args: Any, program: str | None = None, env: Any = None, **more: Any) -> Any:
         return super().spawn(*args, program=self.installed[args[2]] if args[0] == "node" else program, env=env, **more)
 
     def install(self, program: str, *names: str) -> None:
@@ -78,6 +80,19 @@ class Releases(Hosts):
 
     def holders(self, mark: bytes, role: str) -> list[str]:
         return [name for name in self.named(role) if any(mark in file for file in self.files(name).values())]
+
+
+class Stopped(Releases):
+    """Hosts of release 0.2.0, whose format this release opens but does not serve."""
+
+    program = FORMAT_4
+
+    def restart_with(self, program: str) -> None:
+        """Follows docs/upgrading.md: every node is stopped first. Clients and commands get the program too."""
+        self.program = program
+        self.install(program, *self.members)
+        self.wait_until_well()
+        need(program != NEW or self.status()["format"] == 5, "the old folders were not raised to format 5")
 
 
 class Steady(threading.Thread):

@@ -19,13 +19,13 @@ from harness.case import CONTROL, main, need, need_luck, now, shell, wait_for, w
 from harness.cluster import Hosts
 from harness.filesystems import XfsPool
 from harness.programs import PROGRAM
-from harness.releases import LAST
+from harness.releases import FORMAT_4
 
 FULL_S, IS_OLD = 8, os.environ.get("OLD") == "1"
 
 
 class Site(Hosts):
-    program = LAST if IS_OLD else PROGRAM
+    program = FORMAT_4 if IS_OLD else PROGRAM
 
     def newest_segments(self):
         return [max(glob.glob(f"{self.folders[name]}/votes/segment-*")) for name in self.named("acceptor")]

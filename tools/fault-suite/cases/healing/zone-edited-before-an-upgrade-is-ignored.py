@@ -5,18 +5,19 @@ two acceptors of three, so it must not be called safe to stop. With CONTROL=1 no
 """
 
 from harness.case import CONTROL, main, need, wait_for, within
-from harness.releases import NEW, OLD, Releases
+from harness.releases import FORMAT_4, NEW, Stopped
 
 
 def scenario():
-    with Releases("--unbatchers 0", hosts=["127.0.1.1 east", "127.0.1.2 west", "127.0.1.3 north"]) as cluster:
+    with Stopped("--unbatchers 0", hosts=["127.0.1.1 east", "127.0.1.2 west", "127.0.1.3 north"]) as cluster:
         cluster.start_all()
         cluster.run("settings", "set", "session-ttl", "5m")
         cluster.wait_until_well()
         text = open(cluster.config).read()
         with open(cluster.config, "w") as file:
             file.write(text.replace('zone = "north"', 'zone = "east"'))
-        for program in [NEW] if CONTROL else [OLD, NEW]:
+        for program in [NEW] if CONTROL else [FORMAT_4, NEW]:
+            cluster.program = program
             cluster.install(program, *cluster.members)
             wait_for(30, cluster.is_whole, "the cluster did not start again")
         need(cluster.give(NEW, "upgrade", "finish")[0], "the upgrade did not finish")

@@ -5,20 +5,20 @@ new program, but `upgrade finish` is left out.
 """
 
 from harness.case import CONTROL, main, need
-from harness.releases import NEW, Releases
+from harness.releases import NEW, Stopped
 
 
 def scenario():
-    with Releases() as cluster:
+    with Stopped() as cluster:
         cluster.start_all()
         cluster.run("mkdir", "/v")
         home = cluster.shard_of("/v")
         for name in "ayz":
             cluster.run("create", f"/v/{name}")
         cluster.run("split", "/v", "--at", "m")
-        cluster.roll(NEW)
+        cluster.restart_with(NEW)
         need(CONTROL or cluster.give(NEW, "upgrade", "finish")[0], "the upgrade was not finished")
-        ask = cluster.client(timeout=5, program=NEW)
+        ask = cluster.client(timeout=5)
         ask.must("set_attr", path="/v/z", mode=1)
         cluster.kill(*cluster.named(f"replica-{home}-"))
         ask.must("set_attr", path="/v/z", mode=2)

@@ -1,7 +1,6 @@
 """Clients of both releases use a sidecar through `upgrade finish`, and then through a restart of every server.
 
-No request may fail. Afterwards each must still use the sidecar, but for the old administrator, which cannot be
-introduced.
+No request may fail. Afterwards each must still use the sidecar.
 """
 
 from harness.case import main, need, within
@@ -35,7 +34,6 @@ def scenario():
                 client.must("set_attr", path=f"{client.volumes[1]}/0", size=0)
             return cluster.node("sidecar-0")["counts"].get("writes_admitted", 0) >= before + 20
 
-        del clients["old-admin"]
         away = [name for name, it in clients.items() if not within(40, lambda it=it: uses_sidecar(it))]
         return bool(away), f"no request failed, and these have left the sidecar: {away}"
 

@@ -1,7 +1,6 @@
 """A new client deletes a tree with its own lease, and forces collection off, before and after `upgrade finish`.
 
-Format 4 cannot decode those writes, and format 5 refuses their plain forms. Both must succeed throughout, from one
-process that outlives the upgrade and from new ones.
+Both must succeed on the last release and on this one, from one process that outlives the upgrade and from new ones.
 
 CONTROL=1 does not finish the upgrade.
 """

@@ -4,20 +4,19 @@ The import waits there because the shard of its second entry is down. After the 
 session and number must leave both entries or neither. With CONTROL=1 that shard is up, so the import ends in time.
 """
 
-import os
-
 import grpc
 
 from harness.case import CONTROL, main, wait_for
 from harness.cluster import ONE_OF_EACH, Hosts
 from harness.languages import stub
 from harness.programs import PROGRAM, end
+from harness.releases import FORMAT_3
 
 NAMES = ["a", "x"]
 
 
 class OfFormat3(Hosts):
-    program = os.path.abspath("target/old-releases/format-3")
+    program = FORMAT_3
 
 
 def scenario() -> tuple[bool, str]:
@@ -44,7 +43,7 @@ def scenario() -> tuple[bool, str]:
 
         cluster.program = PROGRAM
         cluster.start(*cluster.members)
-        wait_for(60, lambda: cluster.is_whole() and cluster.status().get("format") == 4, "the upgrade did not end")
+        wait_for(60, lambda: cluster.is_whole() and cluster.status().get("format") == 5, "the upgrade did not end")
         try:
             repeat = f"created={stub(cluster.gateway()[0])[0].Import(request, timeout=60).created}"
         except grpc.RpcError as error:

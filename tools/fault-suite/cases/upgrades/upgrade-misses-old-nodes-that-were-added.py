@@ -1,10 +1,10 @@
-"""A node of this release must not open a format 3 folder while a node of the release before runs and can be reached.
+"""A node of this release must not open a format 3 folder while a node of that format runs and can be reached.
 
-A cluster of the release before has had two of its three machines replaced, and `seeds` is up to date. The
+A cluster of that format has had two of its three machines replaced, and `seeds` is up to date. The
 operator then upgrades the machine that is left, as if the upgrade were a rolling one. Its nodes must exit and change
 nothing, so that the old program starts on their folders again.
 
-CONTROL=1 replaces no machine.
+FORMAT=4 does the same with release 0.2.0. CONTROL=1 replaces no machine.
 """
 
 import os
@@ -13,8 +13,9 @@ import time
 from harness.case import CONTROL, main, need, short, wait_for
 from harness.cluster import THREE_HOSTS, Hosts
 from harness.programs import PROGRAM
+from harness.releases import FORMAT_3, FORMAT_4
 
-OLD, NEW = os.path.abspath("target/old-releases/format-3"), PROGRAM
+OLD, NEW = FORMAT_4 if os.environ.get("FORMAT") == "4" else FORMAT_3, PROGRAM
 KEPT, SUCCESSORS = THREE_HOSTS[0], dict(zip(THREE_HOSTS[1:], ["127.0.1.4", "127.0.1.5"]))
 
 
