@@ -16,7 +16,7 @@ C is cut off. Either A is paused and B dies, or A chooses a write with B, and is
 It does not cover two parts of the bug:
 
 - **A reverted leader's machine that is rebooted with its column.** Here the disks hold two values for one slot and ballot, which no harmless run has. We had thought that nothing shows which is right. But the wrong one is on the machine of the ballot's leader.
-  This stays open as [power-cut-keeps-a-second-value](bugs/power-cut-keeps-a-second-value.md), whose page has a design.
+  That part was fixed, as [power-cut-keeps-a-second-value](bugs/power-cut-keeps-a-second-value.md).
 - **A survivor that saw the lost future, and does not echo it.** It has restarted since, or has completed fewer than two round trips. Pulses on disk would catch some of those runs, at the price of writes on the path of every vote.
   That is more detection of a fault that stays undetectable, so we left it. The same goes for a hypervisor's count of restores, which not all offer.
 

@@ -1,19 +1,32 @@
 # power-cut-keeps-a-second-value
 
-This bug is open. It was a part of [running-machine-is-resumed](running-machine-is-resumed.md), whose proof [does not cover it](../limits-of-the-fault-model.md#a-reverted-machine).
+It was a part of [running-machine-is-resumed](running-machine-is-resumed.md), whose proof [does not cover it](../limits-of-the-fault-model.md#a-reverted-machine).
 
 **How it shows.** A machine with the leader, a proxy and acceptor A is reverted. A stores a [second value](reverted-leader-poisons-its-acceptor.md) for a chosen slot, in the same ballot. The power then fails.
 All three acceptors take part in the election, and B and C have the true value. A becomes a voter with its own, and can give it to a replica.
 
 **Cause.** Only a voter's vote replaces an unchecked one, and after a power cut there is no voter. Between restarted disks, a survey keeps the first holder of a ballot, and an acceptor that catches up keeps its own vote.
 
-**A fix, not yet built.** The ballot names its leader, and the membership says which acceptors share that leader's machine. Only those can have a second value that the rule for late proposals did not stop.
+**Fix.** The ballot names its leader, and the membership says which acceptors share that leader's machine. Only those can have a second value that the rule for late proposals did not stop.
+Such a vote is *doubted* while its holder is no voter.
 
-1. Between restarted disks with equal ballots, a survey takes a holder on another machine than the ballot's leader.
-2. An acceptor on that machine compares its unchecked vote with that holder's, as it does with a voter's.
-3. Another column may have chosen the slot, so that nobody else in A's column has a vote. A must not just delete its vote: without any revert, it is the last copy if B's disk is old.
-   So a column without voters must also survey the other columns, for votes of the same ballot. Today `Admit` names only sources of its own column.
+1. Between equal ballots, a survey takes a holder that is not doubted.
+2. An acceptor whose own unchecked vote is doubted compares it with that holder's, as it does with a voter's.
+3. Another column may have chosen the slot, so that nobody else in A's column has a vote. So an acceptor that would keep or copy a doubted vote first asks the other columns, and takes their vote if it is of that ballot or a later one.
 
-The first two change no message, and no value in a run without a revert. The third changes what `Admit` means, so it needs a new log format. All need the model checker, whose case `too-many-unnoticed-revert-and-power-cut-3x1q2` should then pass.
+No message changes, since any acceptor answers a request for a listing. Without a revert, the rules only change from whom a vote is copied, or copy a higher one, and both are always safe.
 
-**Test.** `a_rebooted_acceptor_takes_the_true_value_after_a_power_cut_too` is expected to fail. It covers one column only.
+**What was rejected.**
+
+- *Deleting a doubted vote that nobody else has.* Without any revert it is the last copy of a chosen value, if B's disk is old.
+- *Naming the other columns' acceptors in `Admit`.* That was the first design. It needs a new format, and the acceptor would copy all their votes.
+- *Waiting until every other column has enough voters, or has answered in full.* After a zone is lost and the power is cut, each column has a dead acceptor and two that were vouched for. Each would wait for the other for ever.
+  So the question ends after one silence, and a plain power cut still recovers if the columns cannot reach each other.
+
+**What remains.** If no holder of the true value answers, the second value stays. That is the limit of every revert: the machine meets only peers that cannot tell.
+A machine whose nodes have different hosts in the membership is known as one only once the leader has found its aliases.
+
+**Cost.** After a power cut, the acceptors on the leader's machine fetch and compare their votes above the committed slot, as they do after any other restart. A vote that only that machine has costs one listing from each other column.
+
+**Tests.** Three scripts in `reverting.rs`, each of which fails without the fix. The simulator's `--reverts` ends some runs with a power cut of every node, but 120 of its seeds did not show the bug. The model's `reverted-leader-power-cut-3x1q2` now includes a revert that nobody notices, and fails without
+`LeadersMachineComesLast`. The model does not have the third rule.

@@ -42,7 +42,7 @@ A reverted process is not found out, and can lose writes, for as long as it deal
 A [second value](reverted-leader-poisons-its-acceptor.md) of a reverted leader can still reach a replica in these cases:
 
 - The replica has started since the revert, and fetches from the machine's acceptor before that has found out.
-- The machine is rebooted before it finds out, and its column then has fewer than `R - Q + 1` voters. Two disks then differ, which is the open bug [power-cut-keeps-a-second-value](power-cut-keeps-a-second-value.md). The model's `too-many-unnoticed-revert-and-power-cut-3x1q2` shows that.
+- The machine is rebooted before it finds out, its column then has fewer than `R - Q + 1` voters, and no acceptor with the true value can be reached. See [power-cut-keeps-a-second-value](power-cut-keeps-a-second-value.md).
 - No slot that was given out after the snapshot had been committed by the revert, so that its proposals are not late.
 
 Nothing is detected before `gridlog upgrade finish`.

@@ -40,7 +40,6 @@ impl Handler for Edge {
         if let Message::Pulse { own, echo } = envelope.message {
             return self.pulses.on_pulse(from, own, echo, &self.host.cx);
         }
-        self.pulses.on_message(from, &envelope, &self.host.cx);
         self.heartbeats.on_received(from, self.host.cx.now);
         match (&envelope.message, &self.tls) {
             (Message::Introduction(bytes), Some(tls)) => {

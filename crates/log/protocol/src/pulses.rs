@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use crate::wire::message::{Envelope, Message};
 use crate::wire::pulse::Pulse;
-use crate::{Context, LogFormat, Member, NodeId, Time};
+use crate::{Context, Member, NodeId, Time};
 
 /// A busy link carries one pulse in this time. A pulse follows another message, and needs no packet.
 const PULSE_GAP: Duration = Duration::from_millis(10);
@@ -29,7 +29,6 @@ pub struct Pulses {
 
 #[derive(Default)]
 struct Peer {
-    can_read_pulses: bool,
     count: u64,
     /// The highest pulse of its latest process.
     seen: Option<Pulse>,
@@ -43,7 +42,7 @@ impl Pulses {
             return None;
         }
         let peer = self.peers.entry(to).or_default();
-        if !peer.can_read_pulses || cx.now < peer.next_pulse {
+        if cx.now < peer.next_pulse {
             return None;
         }
         peer.next_pulse = cx.now + PULSE_GAP;
@@ -55,7 +54,6 @@ impl Pulses {
             return;
         }
         let peer = self.peers.entry(from).or_default();
-        peer.can_read_pulses = true;
         match echo.filter(|it| it.incarnation == cx.incarnation) {
             Some(echo) if echo.count > peer.count => self.known_later_by = Some(from),
             Some(echo) if echo.count == peer.count => peer.count += 1,
@@ -67,15 +65,6 @@ impl Pulses {
         {
             peer.seen = Some(theirs);
             self.changed.push(from);
-        }
-    }
-
-    /// Notes a peer that is in a membership of format 5. Any other may run a release that cannot read a
-    /// pulse, and must still be able to read that the cluster has been upgraded.
-    pub fn on_message(&mut self, from: NodeId, envelope: &Envelope, cx: &Context) {
-        let is_current = (envelope.log, envelope.epoch) == (cx.log, cx.membership.epoch);
-        if is_current && cx.membership.format >= LogFormat::V5 && !envelope.message.is_bulky() {
-            self.peers.entry(from).and_modify(|peer| peer.can_read_pulses = true);
         }
     }
 
@@ -101,9 +90,7 @@ fn is_server(node: NodeId, cx: &Context) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Epoch, Membership, Settings, testing};
-
-    const EPOCH: Epoch = Epoch(1);
+    use crate::{Settings, testing};
 
     struct Process {
         pulses: Pulses,
@@ -111,24 +98,16 @@ mod tests {
     }
 
     impl Process {
-        fn start(index: usize, format: LogFormat, seed: u64) -> Process {
-            let servers = Membership::clone(&testing::proxies(3).membership);
-            let membership = Membership { format, epoch: EPOCH, ..servers };
+        fn start(index: usize, seed: u64) -> Process {
+            let membership = testing::proxies(3).membership;
             let me = *membership.nodes.keys().nth(index).unwrap();
-            let cx = Context::new(me, membership.into(), Settings::default(), seed);
+            let cx = Context::new(me, membership, Settings::default(), seed);
             Process { pulses: Pulses::default(), cx }
         }
 
         fn send(&mut self, to: NodeId) -> Option<Envelope> {
             self.cx.now = self.cx.now + PULSE_GAP;
             self.pulses.on_sent(to, &Message::Hello, &self.cx)
-        }
-
-        /// Says hello to `peer`, which answers in this epoch.
-        fn greet(&mut self, peer: NodeId, epoch: Epoch) {
-            assert_eq!(self.send(peer), None);
-            let answer = Envelope { log: None, epoch, message: Message::Hello };
-            self.pulses.on_message(peer, &answer, &self.cx);
         }
 
         fn receive(&mut self, from: NodeId, envelope: &Envelope) {
@@ -140,8 +119,7 @@ mod tests {
     /// Two processes after so many round trips, and all that the second has sent. A run with fewer
     /// round trips gives a snapshot of the same two.
     fn after(round_trips: usize) -> (Process, Process, Vec<Envelope>) {
-        let [mut a, mut b] = [0, 1].map(|it| Process::start(it, LogFormat::V5, it as u64));
-        a.greet(b.cx.me, EPOCH);
+        let [mut a, mut b] = [0, 1].map(|it| Process::start(it, it as u64));
         let sent = exchange(&mut a, &mut b, round_trips);
         (a, b, sent)
     }
@@ -174,8 +152,7 @@ mod tests {
     fn only_a_peer_that_has_heard_from_a_process_since_its_snapshot_can_tell_it_of_the_revert() {
         let history = |round_trips_after_the_cut: usize| {
             let (mut process, cut_off, _) = after(5);
-            let mut partner = Process::start(2, LogFormat::V5, 2);
-            process.greet(partner.cx.me, EPOCH);
+            let mut partner = Process::start(2, 2);
             exchange(&mut process, &mut partner, 5 + round_trips_after_the_cut);
             (process, cut_off, partner)
         };
@@ -189,7 +166,7 @@ mod tests {
     #[test]
     fn neither_a_restart_nor_repeated_and_reordered_pulses_raise_an_alarm() {
         let (running, peer, sent) = after(5);
-        for mut process in [running, Process::start(0, LogFormat::V5, 7)] {
+        for mut process in [running, Process::start(0, 7)] {
             sent.iter().rev().chain(&sent).for_each(|it| process.receive(peer.cx.me, it));
             assert_eq!(process.pulses.known_later_by, None);
         }
@@ -200,14 +177,5 @@ mod tests {
         let (mut reverted, mut peer) = (after(5).0, after(7).1);
         reverted.receive(peer.cx.membership.next_id, &opening_of(&mut peer));
         assert_eq!(reverted.pulses.known_later_by, None);
-    }
-
-    #[test]
-    fn no_pulse_is_sent_to_a_peer_that_may_be_in_format_4() {
-        for (format, epoch) in [(LogFormat::V4, EPOCH), (LogFormat::V5, Epoch(0))] {
-            let [mut a, b] = [0, 1].map(|it| Process::start(it, format, 0));
-            a.greet(b.cx.me, epoch);
-            assert_eq!(a.send(b.cx.me), None);
-        }
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! An acceptor that has restarted may hold a second value for a slot and ballot, if its machine was reverted
 //! together with the leader. So its votes count only where its column has too few voters, and never
-//! against a voter's of the same ballot.
+//! against a voter's of the same ballot. Among such acceptors, those on the leader's machine come last.
 
 mod download;
 
@@ -17,7 +17,9 @@ pub(crate) use self::download::{Download, MAX_OPEN_FETCHES, ReadAhead};
 use crate::timeouts::listing_retry;
 use crate::wire::message::{Listing, Message, ToAcceptor};
 use crate::wire::vote::VoteHeader;
-use crate::{Ballot, Context, Grid, Incarnation, Mark, NodeId, Role, Slot, Ticket, Time};
+use crate::{
+    Ballot, Context, Grid, Incarnation, Mark, Membership, NodeId, Role, Slot, Ticket, Time,
+};
 
 /// Whose listing counts.
 #[derive(Clone, Copy, PartialEq)]
@@ -28,6 +30,8 @@ pub(crate) enum Expect {
     BallotOnly,
     /// This run of the acceptor, which has made a promise.
     Run(Incarnation),
+    /// Any process. Its votes may be copied, but their absence proves nothing.
+    Anyone,
 }
 
 #[derive(Clone)]
@@ -36,6 +40,8 @@ pub(crate) struct Sighting {
     pub holder: NodeId,
     /// The other acceptors that have listed this vote.
     pub others: SmallVec<[NodeId; 4]>,
+    /// The holder is no voter, and shares a machine with the leader of the vote's ballot.
+    pub is_doubted: bool,
 }
 
 pub(crate) struct Survey {
@@ -174,13 +180,15 @@ impl Survey {
         let counts = match cursor.expect {
             Expect::AnyVoter | Expect::BallotOnly => page.ballot.is_some(),
             Expect::Run(incarnation) => page.incarnation == incarnation,
+            Expect::Anyone => true,
         };
 
         let is_awaited = page.ticket == self.ticket && cursor.next == Some(page.from);
         if !counts || !is_awaited {
             return;
         }
-        let ballot = page.ballot.filter(|_| !matches!(cursor.expect, Expect::Run(_)));
+        let ballot =
+            page.ballot.filter(|_| !matches!(cursor.expect, Expect::Run(_) | Expect::Anyone));
         if page.from != self.from && ballot != cursor.ballot {
             return cursor.next = Some(self.from);
         }
@@ -196,25 +204,31 @@ impl Survey {
             (cursor.resend, self.heard) = (cx.now, cx.now);
         }
         self.trimmed = self.trimmed.max(page.trimmed);
+        let mut neighbours = Vec::new();
         let highest = match (page.ballot, cx.membership.grid.column_of(holder)) {
             (None, Some(column)) => {
                 self.recovering.insert(holder);
+                neighbours = leaders_beside(holder, &cx.membership);
                 self.of_recovering.entry(column).or_default()
             }
             _ => &mut self.highest,
         };
         for vote in page.votes {
-            Sighting { vote, holder, others: SmallVec::new() }.add_to(highest);
+            let is_doubted = neighbours.contains(&vote.ballot.leader);
+            Sighting { vote, holder, others: SmallVec::new(), is_doubted }.add_to(highest);
         }
     }
 }
 
 impl Sighting {
-    /// Of two votes in one ballot, the first stays the holder's.
-    fn add_to(self, highest: &mut BTreeMap<Slot, Sighting>) {
+    /// Of two votes in one ballot, the first stays the holder's, unless only the second is beyond doubt.
+    fn add_to(mut self, highest: &mut BTreeMap<Slot, Sighting>) {
         match highest.get_mut(&self.vote.slot) {
             Some(seen) if seen.vote.ballot > self.vote.ballot => {}
             Some(seen) if seen.vote.ballot == self.vote.ballot => {
+                if seen.is_doubted && !self.is_doubted {
+                    std::mem::swap(seen, &mut self);
+                }
                 for node in self.others.into_iter().chain([self.holder]) {
                     if node != seen.holder && !seen.others.contains(&node) {
                         seen.others.push(node);
@@ -224,6 +238,13 @@ impl Sighting {
             _ => _ = highest.insert(self.vote.slot, self),
         }
     }
+}
+
+/// The leader nodes that a revert of this acceptor's machine would take back too.
+pub(crate) fn leaders_beside(acceptor: NodeId, membership: &Membership) -> Vec<NodeId> {
+    let machine = |node| membership.nodes.get(&node).map(|it| membership.machine_key(it.host()));
+    let own = machine(acceptor);
+    membership.with_role(Role::Leader).filter(|&leader| machine(leader) == own).collect()
 }
 
 /// A request for whole votes. An acceptor other than the holder that listed them must not answer with

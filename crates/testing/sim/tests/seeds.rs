@@ -160,7 +160,12 @@ fn a_running_machine_that_is_reverted_breaks_no_promise_if_its_peers_can_tell() 
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let campaign = run_seeds(gridlog_sim::simulate_revert, 0..120, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
-    for what in ["reverts_found_out", "reverts_ended_by_a_reboot", "second_values_stored"] {
+    for what in [
+        "reverts_found_out",
+        "reverts_ended_by_a_reboot",
+        "reverts_ended_by_a_blackout",
+        "second_values_stored",
+    ] {
         assert!(campaign.reach[what].seeds > 10, "{what}: {campaign}");
     }
 }

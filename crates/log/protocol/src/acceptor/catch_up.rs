@@ -5,17 +5,19 @@
 //!
 //! That fails if a leader's machine is reverted, and the acceptor beside it votes for what it then proposes.
 //! So an acceptor takes the voters' votes in place of its own *unchecked* ones. If there are enough voters
-//! that an empty disk could catch up from them alone, it also deletes those that they lack.
+//! that an empty disk could catch up from them alone, it also deletes those that they lack. With fewer, it
+//! goes by the disks on other machines than the leader's, and [asks other columns](super::cross_check).
 //!
 //! After a copy that was cut short, the whole log may be unchecked, and the disk may have no room for it twice.
 //! So a copy is first compared with the acceptor's own vote of that ballot, and is stored only if they differ.
 
 use std::collections::BTreeMap;
 
+use super::cross_check::CrossCheck;
 use super::ledger::Ledger;
 use super::space::Space;
 use crate::disk::{DiskJob, LOAD_LIMIT_BYTES, Record};
-use crate::survey::{Download, Expect, ReadAhead, Sighting, Survey};
+use crate::survey::{Download, Expect, ReadAhead, Sighting, Survey, leaders_beside};
 use crate::timeouts::listing_silence;
 use crate::wire::message::{Found, Progress};
 use crate::wire::vote::Vote;
@@ -55,6 +57,8 @@ pub(super) struct CatchUp {
 
 enum Stage {
     Surveying(Survey),
+    /// With the votes that the survey has found to be wanted.
+    CrossChecking(CrossCheck, BTreeMap<Slot, Sighting>),
     Downloading,
     Syncing(Option<Ticket>),
     /// Copies have turned out to differ, and did not fit.
@@ -90,6 +94,9 @@ impl CatchUp {
     ) {
         match (&mut self.stage, found) {
             (Stage::Surveying(survey), Found::Listing(page)) => survey.on_listing(from, page, cx),
+            (Stage::CrossChecking(check, _), Found::Listing(page)) => {
+                check.on_listing(from, page, cx)
+            }
             (Stage::Downloading, Found::Votes { ticket, votes }) => {
                 let trimmed = ledger.progress().trimmed;
                 let is_held = |vote: &Vote| ledger.has_unchecked(vote.slot, vote.ballot);
@@ -108,6 +115,11 @@ impl CatchUp {
             }
             _ => {}
         }
+    }
+
+    fn begin_download(&mut self, wanted: BTreeMap<Slot, Sighting>) {
+        self.download.extend(wanted.into_values());
+        self.stage = Stage::Downloading;
     }
 
     fn compare(&mut self, copies: Vec<Vote>, cx: &mut Context) {
@@ -171,15 +183,28 @@ impl CatchUp {
                     if has_voters { Slot::MAX } else { Slot::default() }
                 }
             };
-            let sighted = std::mem::take(&mut survey.highest);
+            let mut sighted = std::mem::take(&mut survey.highest);
             ledger.retract_unchecked(|slot| slot <= covered && !sighted.contains_key(&slot));
-            let is_wanted = |Sighting { vote, holder, .. }: &Sighting| {
+            let lacks_voters = matches!(self.goal, Goal::Rejoin { .. }) && covered < Slot::MAX;
+            let check = lacks_voters.then(|| CrossCheck::begin(&sighted, ledger, cx)).flatten();
+            let neighbours = leaders_beside(cx.me, &cx.membership);
+            sighted.retain(|_, Sighting { vote, holder, is_doubted, .. }| {
+                let knows_better = survey.is_voter(*holder)
+                    || !*is_doubted && neighbours.contains(&vote.ballot.leader);
                 ledger.lacks(vote.slot, vote.ballot)
                     || vote.slot <= covered && ledger.is_unchecked(vote.slot)
-                    || survey.is_voter(*holder) && ledger.has_unchecked(vote.slot, vote.ballot)
-            };
-            self.download.extend(sighted.into_values().filter(is_wanted));
-            self.stage = Stage::Downloading;
+                    || knows_better && ledger.has_unchecked(vote.slot, vote.ballot)
+            });
+            match check {
+                Some(check) => self.stage = Stage::CrossChecking(check, sighted),
+                None => self.begin_download(sighted),
+            }
+        }
+        if let Stage::CrossChecking(check, wanted) = &mut self.stage {
+            let (found, trimmed) = check.poll(cx)?;
+            ledger.advance(Progress { committed: trimmed, trimmed }, cx);
+            let wanted = std::mem::take(wanted).into_iter().chain(found).collect();
+            self.begin_download(wanted);
         }
         if let Stage::OutOfSpace = self.stage {
             return Some(Outcome::Failed);

@@ -124,6 +124,10 @@ impl Ledger {
         self.unchecked.contains(&slot)
     }
 
+    pub fn unchecked_votes(&self) -> impl Iterator<Item = &VoteHeader> {
+        self.unchecked.iter().map(|slot| &self.votes[slot])
+    }
+
     /// Whether a voter's vote in `ballot` should take the place of an unchecked one of that ballot.
     pub fn has_unchecked(&self, slot: Slot, ballot: Ballot) -> bool {
         self.is_unchecked(slot) && self.votes[&slot].ballot == ballot

@@ -7,6 +7,7 @@
 //! speaks only for a ballot that lists it: see [`enrolment`].
 
 mod catch_up;
+mod cross_check;
 mod enrolment;
 mod fetches;
 mod formatting;

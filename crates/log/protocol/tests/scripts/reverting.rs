@@ -53,18 +53,59 @@ fn a_rebooted_acceptor_retracts_its_vote_for_a_slot_that_another_column_chose() 
     assert!(!c.node("a1").disk.votes.contains_key(&vote.slot));
 }
 
-/// The column has no voter after a power cut. But `a2` and `a3`, which are not on the machine of the
-/// leader, have the true value.
-#[test]
-#[should_panic(expected = "power-cut-keeps-a-second-value")]
-fn a_rebooted_acceptor_takes_the_true_value_after_a_power_cut_too() {
-    let mut c = Cluster::new(MAJORITY);
-    let (vote, disk) = poisoned(&mut c);
+/// Restarts every acceptor, so that no column has a voter, and loses the only replica that has the slot.
+/// `a1` is on the leader's machine, and has a second value. Returns the true vote.
+fn cut_the_power_after_a_revert(c: &mut Cluster, acceptors: &[&str]) -> Vote {
+    assert_eq!(c.leader(), "l1");
+    let (vote, disk) = poisoned(c);
     c.run_ms(500);
+    c.heal();
     c.crash("r1");
-    ["a2", "a3"].into_iter().for_each(|node| c.start(node));
-    rejoin(&mut c, disk);
-    assert_eq!(c.node("a1").disk.votes[&vote.slot], vote, "power-cut-keeps-a-second-value");
+    acceptors.iter().for_each(|node| c.start(node));
+    c.start_on("a1", disk);
+    vote
+}
+
+fn assert_only_the_true_value_is_left(c: &mut Cluster, vote: &Vote) {
+    c.run_until("the first column votes", |c| c.is_voter("a1") && c.is_voter("a2"));
+    for node in ["a1", "a2"] {
+        assert_eq!(c.node(node).disk.votes[&vote.slot].value, vote.value, "at {node}");
+    }
+    c.start("r2");
+    assert_eq!(c.value_at("r2", vote.slot), vote.value);
+}
+
+#[test]
+fn after_a_power_cut_the_disks_on_other_machines_than_the_leaders_have_the_true_value() {
+    for lacking in ["nobody", "a2", "a3"] {
+        let mut c = Cluster::new(Shape { leader_has_an_acceptor: true, ..MAJORITY });
+        c.lose(&format!("p > {lacking} Accept"));
+        let vote = cut_the_power_after_a_revert(&mut c, &["a2", "a3"]);
+        assert_only_the_true_value_is_left(&mut c, &vote);
+    }
+}
+
+#[test]
+fn after_a_power_cut_a_second_value_gives_way_to_the_one_that_another_column_chose() {
+    let mut c = Cluster::new(Shape { leader_has_an_acceptor: true, ..GRID });
+    c.lose("p > a1,a2 Accept");
+    let vote = cut_the_power_after_a_revert(&mut c, &["a2", "a3", "a4"]);
+    assert_only_the_true_value_is_left(&mut c, &vote);
+}
+
+#[test]
+fn a_column_rejoins_after_a_power_cut_though_it_cannot_ask_the_other_about_a_lone_vote() {
+    let mut c = Cluster::new(Shape { leader_has_an_acceptor: true, ..GRID });
+    c.lose("p > a1,a2 Accept");
+    let (_, vote) = c.propose("x");
+    c.value_at("r1", vote.slot);
+    c.node("a1").disk.write(Record::Vote(vote));
+    c.heal();
+    c.lose("a1,a2 > a3,a4");
+    ["a1", "a2", "a3", "a4"].into_iter().for_each(|node| c.start(node));
+    c.run_until("the first column votes", |c| c.is_voter("a1") && c.is_voter("a2"));
+    assert!(!c.sent("a1 > a3 List").is_empty());
+    assert_eq!(c.contents(), "x");
 }
 
 /// `a3` is cut off, and `a1` gets a snapshot. `a1` then stays paused, or else chooses a write with `a2`

@@ -94,6 +94,7 @@ pub fn quick() -> Vec<(&'static str, Scenario)> {
         ("reverted-leader-3x1q2", majority(LEADER_REVERTED).ballots(3)),
         ("reverted-leader-2x2q2", grid(2, 2, 2, LEADER_REVERTED)),
         ("reverted-leader-power-cut-3x1q2", majority(LEADER_REVERTED_THEN_POWER_CUT)),
+        ("reverted-leader-power-cut-2x2q2", grid(2, 2, 2, LEADER_REVERTED_THEN_POWER_CUT)),
         ("twin-copied-3x1q2", majority(BOTH_COPIES_VOUCHED).ballots(3).in_turns()),
         ("twin-home-3x1q2", majority(VOUCHED_THEN_RESTORED).ballots(3).in_turns()),
     ]
@@ -247,7 +248,8 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
         (CopiedFolderNeedsColumn, majority(BOTH_COPIES_VOUCHED).ballots(3).in_turns()),
         (EchoEndsRevertedProcess, majority(REVERTED)),
         (RevertClearsRecord, majority(REVERTED)),
-        (RevertEmptiesDisk, majority(LEADER_REVERTED_THEN_POWER_CUT)),
+        (RevertEmptiesDisk, grid(2, 2, 2, LEADER_REVERTED_THEN_POWER_CUT)),
+        (LeadersMachineComesLast, majority(LEADER_REVERTED_THEN_POWER_CUT)),
         (LateProposalNeedsLeader, majority(LEADER_REVERTED)),
         (VotersComeFirst, grid(2, 2, 2, LEADER_REVERTED)),
         (RejoinRetracts, grid(2, 2, 2, LEADER_REVERTED)),
@@ -261,7 +263,6 @@ pub fn weakened() -> Vec<(Defence, Scenario)> {
 pub fn beyond_tolerance() -> Vec<(&'static str, Scenario)> {
     let grid = Scenario::grid;
     let cases = [
-        ("too-many-unnoticed-revert-and-power-cut-3x1q2", majority(LEADER_REVERTED_THEN_POWER_CUT)),
         ("too-many-twins-3x1q2", majority(TWO_OF_A_COLUMN)),
         ("too-many-twin-and-disk-2x1q2", grid(2, 1, 2, &[Replace(0), BadDisk(1)]).ballots(3)),
         ("too-many-twins-3x1q1", grid(3, 1, 1, ONE)),

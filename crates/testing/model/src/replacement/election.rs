@@ -170,7 +170,7 @@ impl Scenario {
         let disk = state.processes[source].disk;
         only_if(disk.is_in_later_epoch == state.processes[id].disk.is_in_later_epoch)?;
         let is_voter = state.processes[source].standing == Standing::Voter;
-        state.take_vote(id, disk.vote);
+        self.copy_vote(state, id, source)?;
         let Process { copied_voters: (count, of_voters), disk: own, .. } = &mut state.processes[id];
         if is_voter {
             (*count, *of_voters) = (*count + 1, disk.vote.max(*of_voters));

@@ -174,6 +174,8 @@ pub enum Defence {
     LateProposalNeedsLeader,
     /// A voter's vote wins a tie, and a candidate takes no other in a column that has enough voters.
     VotersComeFirst,
+    /// Between processes that are not voters, the one on the leader's machine loses a tie.
+    LeadersMachineComesLast,
     /// A process that catches up from enough voters keeps no vote of its own.
     RejoinRetracts,
     /// It does keep its vote if it has heard from fewer.

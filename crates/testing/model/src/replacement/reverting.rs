@@ -4,7 +4,7 @@ use gridlog_protocol::NodeId;
 use gridlog_protocol::grid::Standing;
 
 use super::state::{Process, State, Vote};
-use super::{Defence, Scenario};
+use super::{Defence, Fault, Scenario};
 use crate::Promise;
 use crate::state::{Ballot, Set, only_if};
 
@@ -20,12 +20,16 @@ impl Scenario {
     ) -> Option<()> {
         state.processes[id] = Process { has_bad_disk: true, ..Process::first_in(id) };
         // The leader has forgotten its first value. A proxy leader may still be sending that.
-        state.has_reverted_leader = true;
+        state.reverted_with_leader = Some(id as u8);
         let keeps_votes = is_rebooted || !self.has(Defence::RevertEmptiesDisk);
         state.processes[id].disk.vote = keeps_votes.then_some(SECOND);
         self.restart(state, id, if keeps_votes { Standing::Restarted } else { Standing::Lost });
-        // A revert that nobody notices is survived only while the peers stay voters.
-        only_if(!is_rebooted || self.faults.len() == 1 || self.is_beyond_tolerance)
+        // The model does not ask other columns, which a column with no voters needs after such a revert.
+        only_if(
+            !is_rebooted
+                || self.faults.len() == 1
+                || self.grid_of(SECOND.ballot).columns.len() == 1,
+        )
     }
 
     /// A proxy leader that has restarted carries the second value to a sound voter. The leader would not
@@ -54,6 +58,31 @@ impl Scenario {
         if is_tie && self.has(Defence::VotersComeFirst) { of_voter } else { of_voter.max(other) }
     }
 
+    /// Whether this process's vote loses a tie. Cases with no power cut do without that rule, to show that
+    /// voters suffice even where the membership does not say who shares the leader's machine.
+    pub(super) fn is_doubted(&self, state: &State, id: usize) -> bool {
+        self.has(Defence::LeadersMachineComesLast)
+            && self.faults.iter().any(|it| matches!(it, Fault::PowerCut))
+            && state.reverted_with_leader == Some(id as u8)
+    }
+
+    /// Copies the vote of a source, which the leader's machine is only after all others.
+    pub(super) fn copy_vote(&self, state: &mut State, id: usize, source: usize) -> Option<()> {
+        let [own, theirs] = [id, source].map(|it| state.processes[it].disk.vote);
+        let is_doubted =
+            self.is_doubted(state, source) && state.processes[source].standing != Standing::Voter;
+        only_if(!is_doubted || state.processes[id].sources?.len() == 1)?;
+        state.take_vote(id, theirs);
+        if own.map(|it| it.ballot) == theirs.map(|it| it.ballot) {
+            if is_doubted {
+                state.processes[id].disk.vote = own;
+            } else if self.is_doubted(state, id) {
+                state.processes[id].disk.vote = theirs;
+            }
+        }
+        Some(())
+    }
+
     /// The vote that a leader recovers from the listings of `heard`.
     pub(super) fn recovered_vote(&self, state: &State, ballot: Ballot, heard: Set) -> Option<Vote> {
         let (term, grid) = (&state[ballot], self.grid_of(ballot));
@@ -64,10 +93,10 @@ impl Scenario {
                 || !self.has(Defence::VotersComeFirst)
         };
         let of_voters = voters().filter_map(|id| term.listings[id]).max();
-        self.higher(
-            of_voters,
-            heard.members().filter(is_needed).filter_map(|id| term.listings[id]).max(),
-        )
+        let rank = |&(id, vote): &(usize, Vote)| (vote.ballot, !self.is_doubted(state, id), vote);
+        let listed =
+            heard.members().filter(is_needed).filter_map(|id| Some((id, term.listings[id]?)));
+        self.higher(of_voters, listed.max_by_key(rank).map(|it| it.1))
     }
 
     /// A process that has copied from enough voters ends with their highest vote, or with none.

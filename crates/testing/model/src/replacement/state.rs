@@ -41,7 +41,7 @@ pub struct State {
     pub snapshot: Option<(Disk, Vouch)>,
     /// The same for a machine whose process was running.
     pub running_snapshot: Option<(Process, Vouch)>,
-    pub has_reverted_leader: bool,
+    pub reverted_with_leader: Option<u8>,
     /// The ballots that have been given up, and of which no message is still on its way.
     pub ended: Set,
     pub broken: Option<Promise>,

@@ -119,7 +119,7 @@ impl Scenario {
             actions.extend(sources.members().map(|from| Action::Copy { to: id, from }));
             actions.extend((sources.len() == 0).then_some(Action::FinishCopying(id)));
         }
-        actions.extend(state.has_reverted_leader.then_some(Action::VoteForSecondValue(id)));
+        actions.extend(state.reverted_with_leader.and(Some(Action::VoteForSecondValue(id))));
         actions.extend(state.change.map(|_| Action::LearnChange(id)));
     }
 }
@@ -163,7 +163,7 @@ impl Model for Scenario {
             paused: None,
             snapshot: None,
             running_snapshot: None,
-            has_reverted_leader: false,
+            reverted_with_leader: None,
             ended: Set(0),
             broken: None,
         }]
@@ -213,7 +213,7 @@ impl Model for Scenario {
         for process in state.processes.iter_mut().filter(|it| it.sources.is_none()) {
             process.copied_voters = (0, None);
         }
-        if state.has_reverted_leader {
+        if state.reverted_with_leader.is_some() {
             self.judge_voters(state);
         }
         match self.at_once {

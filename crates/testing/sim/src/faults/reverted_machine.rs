@@ -87,6 +87,11 @@ fn draw_scenario(rng: &mut SmallRng) -> Scenario {
     (3..rows * columns).for_each(|_| _ = enrol(first, &[Role::Acceptor], None));
     let acceptors = Vec::from_iter(first.with_role(Role::Acceptor));
     first.grid = Grid::new(acceptors.chunks(rows).map(Vec::from).collect(), 2);
+    for (leader, acceptor) in Vec::from_iter(first.with_role(Role::Leader).zip(acceptors)) {
+        for node in [leader, acceptor] {
+            first.nodes.entry(node).and_modify(|it| it.address = format!("host-{leader}:{node}"));
+        }
+    }
     scenario
 }
 
@@ -98,12 +103,16 @@ fn draw_machine(env: &mut Env) -> BTreeSet<NodeId> {
     if first.has_role(leader, Role::Acceptor) {
         return [if env.rng.random_bool(share) { leader } else { acceptor }].into();
     }
-    let mut others = vec![leader];
-    others.extend(first.with_role(Role::Proxy));
+    let host = first.nodes[&leader].host();
+    let beside_leader = first.grid.acceptors().find(|it| first.nodes[it].host() == host);
+    let beside_leader = beside_leader.expect("each leader's host has an acceptor");
+    let core =
+        if env.rng.random_bool(share) { vec![leader, beside_leader] } else { vec![acceptor] };
+    let mut others = Vec::from_iter(first.with_role(Role::Proxy));
     for role in [Role::Batcher, Role::Replica] {
         others.extend(first.with_role(role).choose(&mut env.rng));
     }
-    others.into_iter().filter(|_| env.rng.random_bool(share)).chain([acceptor]).collect()
+    others.into_iter().filter(|_| env.rng.random_bool(share)).chain(core).collect()
 }
 
 fn revert(machine: &BTreeSet<NodeId>, mut past: World, world: &mut World) {
@@ -152,8 +161,10 @@ fn end_reverted_processes(machine: &BTreeSet<NodeId>, world: &mut World) -> Verd
     if machine.iter().any(|&id| world.env.reverts.has(id)) {
         world.run_until(reboots_at)?;
         world.env.count("reverts_ended_by_a_reboot", 1);
-        for id in machine {
-            let node = world.nodes.get_mut(id).expect("as above");
+        // Half the time, the power fails everywhere.
+        let is_blackout = world.env.rng.random();
+        world.env.count("reverts_ended_by_a_blackout", u64::from(is_blackout));
+        for node in world.nodes.values_mut().filter(|it| is_blackout || machine.contains(&it.id)) {
             node.stop(Ending::PowerCut, &mut world.env);
             node.disk.resume_record = None;
         }

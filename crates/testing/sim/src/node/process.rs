@@ -386,7 +386,7 @@ impl Process {
                 }
                 env.trace(format_args!("{from} -> {me} {envelope:?}"));
                 env.reverts.on_message(from, me, &envelope.message, env.now);
-                self.read_pulses(from, &envelope, pulse.as_deref());
+                self.read_pulse(from, pulse.as_deref());
                 disk.audit.on_received(&envelope.message, self.host.cx.membership.epoch);
                 self.hearing.on_message(&envelope, &self.host.cx);
                 // A deposed leader may hold a wrong belief for long before anyone asks for it.

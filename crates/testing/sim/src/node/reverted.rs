@@ -70,14 +70,9 @@ impl Reverts {
 
 impl Process {
     /// Reads the pulse behind a message, or the pulse that is a connection's opening.
-    pub(super) fn read_pulses(&mut self, from: NodeId, first: &Envelope, next: Option<&Envelope>) {
-        for envelope in [Some(first), next].into_iter().flatten() {
-            match envelope.message {
-                Message::Pulse { own, echo } => {
-                    self.pulses.on_pulse(from, own, echo, &self.host.cx)
-                }
-                _ => self.pulses.on_message(from, envelope, &self.host.cx),
-            }
+    pub(super) fn read_pulse(&mut self, from: NodeId, pulse: Option<&Envelope>) {
+        if let Some(&Envelope { message: Message::Pulse { own, echo }, .. }) = pulse {
+            self.pulses.on_pulse(from, own, echo, &self.host.cx);
         }
     }
 
@@ -125,7 +120,7 @@ impl Node {
         env: &mut Env,
     ) -> Verdict {
         let process = self.process.as_mut().expect("a reverted process runs");
-        opening.iter().for_each(|it| process.read_pulses(peer, it, None));
+        process.read_pulse(peer, opening.as_ref());
         let outcome = process.act_on_pulses();
         require!(CatchUp, outcome.is_err(), "{peer} has not told {} of its revert", self.id);
         outcome.or_else(|exit| self.exit(exit, env))

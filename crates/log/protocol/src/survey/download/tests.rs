@@ -19,6 +19,7 @@ fn want(download: &mut Download) {
         vote: vote(slot, 5).header(),
         holder: HOLDER,
         others: Default::default(),
+        is_doubted: false,
     }));
 }
 

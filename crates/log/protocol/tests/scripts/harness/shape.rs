@@ -17,6 +17,8 @@ pub struct Shape {
     pub proxies: usize,
     /// Proxies that share a host all take turns. On hosts of their own, some would be spares.
     pub proxies_share_a_host: bool,
+    /// Whether `a1` is on the host of `l1`.
+    pub leader_has_an_acceptor: bool,
     pub shards: u16,
     /// For each shard.
     pub replicas: usize,
@@ -36,6 +38,7 @@ pub const MAJORITY: Shape = Shape {
     leaders: 2,
     proxies: 2,
     proxies_share_a_host: true,
+    leader_has_an_acceptor: false,
     shards: 1,
     replicas: 2,
     short_path: false,
@@ -66,6 +69,9 @@ impl Shape {
         for (id, node) in &mut nodes {
             if self.proxies_share_a_host && node.roles.contains(&Role::Proxy) {
                 node.address = format!("proxies:{id}");
+            }
+            if self.leader_has_an_acceptor && node.name == "a1" {
+                node.address = "l1:3".into();
             }
             if self.has_sidecar && node.name == "b2" {
                 node.roles = Role::OF_SIDECAR.into();
