@@ -114,3 +114,15 @@ fn a_listing_fails_if_a_whole_directory_may_have_moved() {
     let elsewhere = interrupt(&shell, "export /v/m", || run_all(&shell, &["mv /v/z /v/y"]));
     assert!(elsewhere.status.success());
 }
+
+#[test]
+fn a_tenant_follows_renames_in_its_own_volume() {
+    let shell = shell_with("--plain --tls", &["/v/a/", "/v/z/job/part"]);
+    shell.run("certs client shop --volume v");
+    let rename = |line| interrupt(&shell, "--as shop export /v", || run_all(&shell, &[line]));
+    let output = rename("mv /v/z/job/part /v/a/part");
+    assert!(output.status.success());
+    assert!(sorted(&output.stdout).iter().any(|it| it.ends_with(" z/job/part//")));
+    assert_eq!(rename("mv /v/z/job /v/a/job").status.code(), Some(1));
+    shell.fail("--as shop export /", "denied");
+}
