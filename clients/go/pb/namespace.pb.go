@@ -3028,7 +3028,10 @@ func (x *CollectForgetRequest) GetReceipt() string {
 }
 
 type CollectForgetResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if a part of the page had gone. Nothing is then forgotten, and the rest is listed again.
+	// It is not set until the cluster has log format 6.
+	Forgotten     *bool `protobuf:"varint,1,opt,name=forgotten,proto3,oneof" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3061,6 +3064,13 @@ func (x *CollectForgetResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CollectForgetResponse.ProtoReflect.Descriptor instead.
 func (*CollectForgetResponse) Descriptor() ([]byte, []int) {
 	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *CollectForgetResponse) GetForgotten() bool {
+	if x != nil && x.Forgotten != nil {
+		return *x.Forgotten
+	}
+	return false
 }
 
 type ImportRequest struct {
@@ -4841,8 +4851,11 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x14CollectForgetRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
-	"\areceipt\x18\x03 \x01(\tR\areceipt\"\x17\n" +
-	"\x15CollectForgetResponse\"\x85\x01\n" +
+	"\areceipt\x18\x03 \x01(\tR\areceipt\"H\n" +
+	"\x15CollectForgetResponse\x12!\n" +
+	"\tforgotten\x18\x01 \x01(\bH\x00R\tforgotten\x88\x01\x01B\f\n" +
+	"\n" +
+	"_forgotten\"\x85\x01\n" +
 	"\rImportRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12.\n" +
@@ -5273,6 +5286,7 @@ func file_gridlog_v1_namespace_proto_init() {
 	file_gridlog_v1_namespace_proto_msgTypes[28].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[33].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[35].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[39].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[41].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[45].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[48].OneofWrappers = []any{}

@@ -215,10 +215,15 @@ class Operations:
         request = build(pb.CollectListRequest, path=volume, min_age_s=min_age_s, after=after or "")
         return await self._read("CollectList", request)
 
-    async def forget(self, volume: str, receipt: str) -> None:
-        """Forgets the dead files of one page, whose contents have been erased."""
+    async def forget(self, volume: str, receipt: str) -> bool | None:
+        """Forgets the dead files of one page, whose contents have been erased.
+
+        Returns whether it did: if a part of the page has gone, the rest is listed again. A cluster
+        of log format 5 does not say, and gives `None`.
+        """
         request = build(pb.CollectForgetRequest, path=volume, receipt=receipt)
-        await self._write("CollectForget", request)
+        answer = await self._write("CollectForget", request)
+        return answer.forgotten if answer.HasField("forgotten") else None
 
     async def list_page(
         self, path: str, *, after: str | None = None, full: bool = False

@@ -78,3 +78,12 @@ def test_a_page_of_dead_files_is_forgotten_only_after_a_coroutine_has_erased_it(
         pytest.raises(TypeError, blocking.collect, "/acme", lambda page: (yield), min_age_s=0)
         asyncio.run(files.collect("/acme", erase, min_age_s=0))
         assert erased == [file] and not blocking.dead_page("/acme").entries
+
+
+def test_forgetting_a_page_says_whether_it_was_still_there(new_cluster):
+    with gridlog.Client(new_cluster("--plain").addresses, timeout=LONG) as files:
+        files.set_collection("/acme", True)
+        files.create("/acme/f")
+        files.delete("/acme/f")
+        receipt = files.dead_page("/acme").receipt
+        assert [files.forget("/acme", receipt) for _ in range(2)] == [True, False]

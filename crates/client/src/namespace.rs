@@ -220,11 +220,12 @@ impl Namespace {
     ) -> impl Future<Output = Result<Vec<u8>, Failure>> {
         let (mut command, route) = (Vec::with_capacity(USUAL_BYTES), Route::One(partition));
         codec::append(&op, &mut command);
+        let is_anchored = terms.number.is_some() && !op.is_read();
+        api::Options { is_anchored, ..Default::default() }.for_op(&op).append_to(&mut command);
         let call = match terms.number {
             _ if op.is_read() => Call::Read { partition, query: &[] },
             None => Call::Write { route, width: 1, command: &[] },
             Some(CallerNumber { identity, floor }) => {
-                api::Options { is_anchored: true, ..Default::default() }.append_to(&mut command);
                 Call::WriteAs { identity, floor, route, width: 1, command: &[] }
             }
         };
@@ -436,9 +437,18 @@ impl Namespace {
         expect!(self, op, Answer::Dead(page) => page)
     }
 
-    /// Forgets the dead files of one page, whose contents have been erased.
-    pub async fn collect_forget(&self, volume: &str, receipt: Receipt) -> Result<(), Error> {
-        self.execute(Op::CollectForget { path: volume, receipt }).await.map(drop)
+    /// Forgets the dead files of one page, whose contents have been erased. Returns whether it did:
+    /// if a part of the page has gone, the rest is listed again. Log format 5 does not say, and gives `None`.
+    pub async fn collect_forget(
+        &self,
+        volume: &str,
+        receipt: Receipt,
+    ) -> Result<Option<bool>, Error> {
+        match self.execute(Op::CollectForget { path: volume, receipt }).await? {
+            Answer::Forgotten(is_forgotten) => Ok(Some(is_forgotten)),
+            Answer::Done => Ok(None),
+            _ => Err(Error::Unreadable),
+        }
     }
 
     /// Returns the fencing token. Count `ttl` from before this call.

@@ -204,7 +204,8 @@ fn a_store_learns_of_a_permanent_delete_until_it_forgets_it() {
     let receipt = page["receipt"].as_str().unwrap();
     assert_eq!(shell.run("collect list /v"), format!("file {id} 7 blob-1\nreceipt {receipt}"));
     assert_eq!(shell.run("collect list /v --min-age 3600"), "");
-    shell.run(&format!("collect forget /v {receipt}"));
+    assert_eq!(shell.run(&format!("collect forget /v {receipt}")), "forgotten");
+    assert!(shell.run(&format!("collect forget /v {receipt}")).starts_with("not forgotten"));
     assert_eq!(shell.run("collect list /v"), "");
 }
 

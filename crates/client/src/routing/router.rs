@@ -102,6 +102,7 @@ impl Router {
         let mut command = std::mem::take(&mut self.command);
         command.clear();
         codec::append(&op, &mut command);
+        gridlog_metadata::api::Options::default().for_op(&op).append_to(&mut command);
         let taken = match op {
             _ if op.is_about_layout() || op.width() > 1 && !matches!(op, Op::Txn { .. }) => {
                 self.submit_slowly(session, &command, token)

@@ -1,6 +1,6 @@
 """Two collectors list pages of different lengths, and the shorter is forgotten first.
 
-If forgetting the longer then succeeds, its files must be gone. CONTROL=1 forgets only the longer.
+Forgetting the longer must then answer false, and leave its other files listed. CONTROL=1 forgets only the longer, which must answer true.
 """
 
 from harness.case import CONTROL, main
@@ -20,7 +20,8 @@ def scenario():
             ask.must("collect_forget", path="/v", receipt=shorter)
         answer = ask("collect_forget", path="/v", receipt=longer)
         left = len(ask.must("collect_list", path="/v")["entries"])
-        return answer == {"ok": True} and left > 0, f"forgetting gave {answer}, and {left} of its 4 files are left"
+        expected = {"ok": True, "forgotten": CONTROL}, 0 if CONTROL else 3
+        return (answer, left) != expected, f"forgetting gave {answer}, and {left} of its 4 files are left"
 
 
 main(scenario)

@@ -34,7 +34,7 @@ pub enum CollectCommand {
         #[arg(long, value_name = "SECONDS", default_value_t = 0)]
         min_age: u64,
     },
-    /// Forget one page of dead files, once their contents have been erased
+    /// Forget one page of dead files, once their contents have been erased, and print whether it was
     Forget {
         #[command(flatten)]
         target: Target,

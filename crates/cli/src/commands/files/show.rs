@@ -51,6 +51,10 @@ pub fn answer(op: Op<'_>, answer: &Answer, format: ListFormat) -> io::Result<()>
             });
             say!("{}receipt {receipt}", lines.collect::<String>())
         }
+        Answer::Forgotten(true) => say!("forgotten"),
+        Answer::Forgotten(false) => {
+            say!("not forgotten: all or part of that page has gone, so list again")
+        }
         Answer::Quota(Quota { names, bytes, used_names, used_bytes }) => {
             let limit = |limit: &Option<u64>| {
                 limit.map_or("no limit".into(), |most| format!("limit {most}"))

@@ -42,6 +42,7 @@ pub fn of(answer: Answer) -> Value {
             "entries": Vec::from_iter(entries.into_iter().map(of_dead_file)),
             "receipt": receipt.map(|it| it.to_string()),
         }),
+        Answer::Forgotten(is_forgotten) => json!({ "forgotten": is_forgotten }),
         Answer::Quota(quota) => json!(quota),
         Answer::Imported(imported) => json!(imported),
         layout => json!(layout),

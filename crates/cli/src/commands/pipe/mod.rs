@@ -65,7 +65,7 @@ Operations, and their fields (? is optional):
   undelete       id to
   collect_set    path on overwrites? force?
   collect_list   path min_age_s? after? limit?   gives dead files and a `receipt`, which is the next `after`
-  collect_forget path receipt
+  collect_forget path receipt   gives `forgotten`, which is false if a part of the page had gone
   open_session   gives a `client`. A write with `client` and `seq` (from 1) runs at most once,
                  and a repeat from any process gets the first answer, for the newest 1,024 writes
   settle         succeeds once no earlier write without `client` and `seq` can still run

@@ -147,6 +147,7 @@ impl Operation {
         if !op.is_read() {
             let most_carried_bytes = limits.most_carried_bytes;
             api::Options { is_anchored, most_carried_bytes, ..Default::default() }
+                .for_op(&op)
                 .append_to(&mut command);
         }
         let anchor = number.and_then(|it| anchor_of(op, it));

@@ -164,7 +164,12 @@ impl Service {
     ) -> Reply<pb::CollectForgetResponse> {
         let pb::CollectForgetRequest { identity, ref path, ref receipt } = *request.get_ref();
         let op = Op::CollectForget { path, receipt: parse_receipt(receipt)? };
-        answer!(request, identity, op, Answer::Done => pb::CollectForgetResponse {})
+        let forgotten = match execute(&request, identity, op, None).await.map_err(status)? {
+            Answer::Forgotten(is_forgotten) => Some(is_forgotten),
+            Answer::Done => None,
+            _ => return Err(status(Error::Unreadable)),
+        };
+        Ok(Response::new(pb::CollectForgetResponse { forgotten }))
     }
 
     async fn import(&self, request: Request<pb::ImportRequest>) -> Reply<pb::ImportResponse> {

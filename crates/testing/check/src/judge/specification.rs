@@ -149,7 +149,7 @@ impl World {
     }
 }
 
-/// Blanks what depends on the cluster's clocks.
+/// Blanks what depends on the cluster's clocks, or on its queues of dead files, which the model lacks.
 fn timeless(mut outcome: Outcome) -> Outcome {
     let blank = |attributes: &mut Attributes| {
         if attributes.mtime_ms == attributes.ctime_ms {
@@ -163,6 +163,7 @@ fn timeless(mut outcome: Outcome) -> Outcome {
         Ok(Answer::Page { entries, .. }) => {
             entries.iter_mut().for_each(|e| blank(&mut e.attributes))
         }
+        Ok(answer @ Answer::Forgotten(_)) => *answer = Answer::Done,
         Ok(Answer::Trash(page)) => page.entries.iter_mut().for_each(|it| it.deleted_ms = 0),
         Ok(Answer::FullPage { entries, .. }) => {
             entries.iter_mut().for_each(|e| blank(&mut e.attributes))

@@ -173,6 +173,9 @@ impl Oracle {
         if has_left_volume && outcome.is_ok() {
             self.reach("a lease followed to another volume");
         }
+        // The model has no queues of dead files, and so cannot say whether a page was still there.
+        let outcome =
+            if let Ok(Answer::Forgotten(_)) = outcome { Ok(Answer::Done) } else { outcome };
         self.run(id, op, Circumstances::in_log(op, at), &outcome);
     }
 

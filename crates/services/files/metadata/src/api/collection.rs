@@ -3,11 +3,15 @@
 use std::fmt;
 use std::str::FromStr;
 
-use gridlog_machine::PartitionId;
+use gridlog_machine::{LogFormat, PartitionId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Details, MAX_NUMBER};
+use super::{Details, MAX_NUMBER, Op, Options};
+
+/// Marks a `collect_forget` whose sender reads [`Answer::Forgotten`](super::Answer::Forgotten). Format 5
+/// refuses any new field or operation, but ignores this limit. So a sender need not know the format.
+const READS_FORGOTTEN: u32 = 0xffff_ff06;
 
 /// What a volume reports until a collector has forgotten it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,6 +64,22 @@ pub(crate) type DeadKey = [u64; 2];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("that is not a receipt: give one just as a page of dead files had it")]
 pub struct NotAReceipt;
+
+impl Options {
+    /// Asks for the fullest answer that `op` has.
+    #[inline]
+    pub fn for_op(self, op: &Op<'_>) -> Options {
+        match op {
+            Op::CollectForget { .. } => Options { most_carried_bytes: READS_FORGOTTEN, ..self },
+            _ => self,
+        }
+    }
+
+    /// Whether a `collect_forget` is to answer if it has forgotten its page.
+    pub(crate) fn asks_if_forgotten(&self, format: LogFormat) -> bool {
+        format >= LogFormat::V6 && self.most_carried_bytes == READS_FORGOTTEN
+    }
+}
 
 impl Collection {
     pub fn with_overwrites(has_overwrites: bool) -> Collection {

@@ -157,7 +157,8 @@ pub enum Op<'a> {
     /// partition `to`. All that is below them moves too, but of a split child only its entry.
     Transfer { path: &'a str, start: &'a str, end: Option<&'a str>, to: PartitionId },
     /// Undoes a split. The directory must have no split child, and one range, which the owner of
-    /// its entry must own. A repeat is harmless.
+    /// its entry must own. A repeat is harmless. Answers [`Answer::Forgotten`], or
+    /// [`Answer::Done`] in log format 5 and to a sender that has not [asked](Options::for_op) for that.
     Merge { path: &'a str },
     /// Asks the home partition who owns `path`, and the names in it that follow `after`. Answers
     /// [`Answer::Routes`], with about `extra_bytes` of the routes nearby.
@@ -372,6 +373,8 @@ pub enum Answer {
         departures: Vec<Departure>,
     },
     Dead(DeadPage),
+    /// Whether the whole page was still there, and is now forgotten. Otherwise nothing was.
+    Forgotten(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! order an entry is followed at once by everything below it. So a subtree is one range of keys,
 //! and so is a range of a directory's names with their subtrees.
 
-use gridlog_machine::{Locks, LogFormat};
+use gridlog_machine::{Locks, LogFormat, PartitionId};
 
 use super::command::{Command, is_compound};
 use super::format_4;
@@ -32,6 +32,9 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
         _ if options.is_atomic && format < LogFormat::V4 => {}
         _ if is_compound(&op) => {
             Compound::parse(format, command).iter().for_each(|it| add_steps(it, locks))
+        }
+        Op::CollectForget { receipt, .. } if format >= LogFormat::V6 => {
+            add_queue(path, receipt.queue, locks)
         }
         Op::Check { .. } | Op::CollectForget { .. } => {}
         Op::Update { .. } | Op::SetDirectory { .. } | Op::Lease { .. } => add_entry(path, locks),
@@ -99,6 +102,15 @@ fn add_trash_entry(volume: Path<'_>, id: u64, locks: &mut Locks) {
     locks.add_key_with(|key| {
         append_key(volume, key);
         key.extend([SEPARATOR; 2].into_iter().chain(id.to_be_bytes()));
+    });
+}
+
+/// Keeps other collectors from a page between a vote on it and the commit point. Every path's key
+/// begins with the separator, so no lock on a path covers this one.
+fn add_queue(volume: Path<'_>, queue: PartitionId, locks: &mut Locks) {
+    locks.add_key_with(|key| {
+        key.extend([AFTER_SUBTREE].into_iter().chain(queue.0.to_be_bytes()));
+        append_key(volume, key);
     });
 }
 

@@ -78,7 +78,7 @@ use self::quota::{Counts, Pending};
 use self::rename::Rename;
 use self::spread::SpreadHistory;
 use self::trash::Disposal;
-use crate::api::{Error, Op, Redirect, Reply, decode_command, is_redirect, volume_of};
+use crate::api::{Answer, Error, Op, Redirect, Reply, decode_command, is_redirect, volume_of};
 use crate::change;
 use crate::layout::Layout;
 use crate::path::Path;
@@ -561,7 +561,11 @@ impl Namespace {
             Op::Split { .. } | Op::Transfer { .. } | Op::Merge { .. } | Op::Reap => {
                 Err(Redirect::NeedsHome.into())
             }
-            Op::CollectForget { receipt, .. } => self.forget_alone(path.name(), receipt),
+            Op::CollectForget { receipt, .. } => {
+                let is_forgotten = self.forget_alone(path.name(), receipt)?;
+                let is_asked = options.asks_if_forgotten(at.format);
+                Ok(if is_asked { Answer::Forgotten(is_forgotten) } else { Answer::Done })
+            }
             Op::Check { .. } => Err(Error::Invalid.into()),
             _ if op.is_read() => Err(Error::Invalid.into()),
             _ => self.write_entry(at, op, path),

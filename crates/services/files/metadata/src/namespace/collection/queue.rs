@@ -204,21 +204,34 @@ impl Namespace {
         &mut self,
         volume: &str,
         receipt: Receipt,
-    ) -> Result<Answer, Refusal> {
+    ) -> Result<bool, Refusal> {
         if receipt.queue != self.partition {
             return Err(Redirect::Misrouted.into());
         }
         if !self.holds_part_of(volume) {
             return Err(Redirect::NeedsHome.into());
         }
-        self.forget_dead(volume, receipt);
-        Ok(Answer::Done)
+        Ok(self.forget_dead(volume, receipt))
     }
 
-    /// Forgets a whole page or nothing. If another collector has forgotten a part of it, the rest cannot
-    /// be checked, and is listed again. A receipt that covers more than a page was made up, and the scan
-    /// stops there so that none takes long.
-    pub(in crate::namespace) fn forget_dead(&mut self, volume: &str, receipt: Receipt) {
+    /// Forgets a whole page or nothing, and returns which. If another collector has forgotten a part of
+    /// the page, the rest cannot be checked, and is listed again.
+    pub(in crate::namespace) fn forget_dead(&mut self, volume: &str, receipt: Receipt) -> bool {
+        let Some(queue) = self.queue_with_page(volume, receipt) else { return false };
+        let Receipt { first, last, .. } = receipt;
+        let [start, end] = [first, [last[0], last[1] + 1]].map(RowName::of);
+        let names = Names::range(start.as_str(), Some(end.as_str()));
+        self.store.remove_subtrees(queue, names, |_| false);
+        true
+    }
+
+    /// The volume's queue, if it has just the rows of this page between the receipt's keys. A receipt
+    /// that covers more than a page was made up, and the scan stops there so that none takes long.
+    pub(in crate::namespace) fn queue_with_page(
+        &self,
+        volume: &str,
+        receipt: Receipt,
+    ) -> Option<DirectoryId> {
         let (Receipt { first, last, .. }, mut rows) = (receipt, 0);
         let mut digest = PageDigest::of_no_rows(volume);
         self.scan_queue(volume, first, |key, row| {
@@ -229,14 +242,9 @@ impl Namespace {
             digest.add_row(key, row.0);
             Continue(())
         });
-        if (receipt.queue, receipt.digest) == (self.partition, digest)
-            && (1..=MAX_PAGE_ENTRIES).contains(&rows)
-            && let Some(queue) = self.queue_for(volume)
-        {
-            let [start, end] = [first, [last[0], last[1] + 1]].map(RowName::of);
-            let names = Names::range(start.as_str(), Some(end.as_str()));
-            self.store.remove_subtrees(queue, names, |_| false);
-        }
+        let is_whole = (receipt.queue, receipt.digest) == (self.partition, digest)
+            && (1..=MAX_PAGE_ENTRIES).contains(&rows);
+        self.queue_for(volume).filter(|_| is_whole)
     }
 }
 

@@ -62,7 +62,7 @@ enum Request<'a> {
     Transfer(Transfer<'a>),
     Compound(Compound<'a>),
     Reap,
-    Forget(Path<'a>, Receipt),
+    Forget { path: Path<'a>, receipt: Receipt, is_asked: bool },
 }
 
 /// What changes at the commit point.
@@ -132,7 +132,9 @@ impl<'a> Request<'a> {
     fn of_single(at: Moment, Command { op, path, options }: Command<'a>) -> Result<Self, Error> {
         Ok(match op.general() {
             Op::Reap => Request::Reap,
-            Op::CollectForget { receipt, .. } => Request::Forget(path, receipt),
+            Op::CollectForget { receipt, .. } => {
+                Request::Forget { path, receipt, is_asked: options.asks_if_forgotten(at.format) }
+            }
             Op::Check { .. } => return Err(Error::Invalid),
             _ if path.is_root() => return Err(super::entry::refusal_at_root(op)),
             Op::Import { count, items, .. } if count <= at.width && options.is_atomic => {
@@ -176,7 +178,7 @@ impl<'a> Request<'a> {
 
     /// Whether it holds a lock in its volumes. Without one, a `trash_set` may commit between its votes and its commit point.
     fn holds_locks(&self) -> bool {
-        !matches!(self, Request::Forget(..) | Request::QuotaGet(_) | Request::Reap)
+        !matches!(self, Request::Forget { .. } | Request::QuotaGet(_) | Request::Reap)
     }
 
     /// Whether it is a recursive delete of a volume. Each participant then drops all that it has, which is
@@ -200,7 +202,7 @@ impl<'a> Request<'a> {
             | Request::Entry(_, path)
             | Request::QuotaSet { path, .. }
             | Request::QuotaGet(path)
-            | Request::Forget(path, _)
+            | Request::Forget { path, .. }
             | Request::Split { path, .. }
             | Request::Merge(path) => *path,
         }
@@ -227,8 +229,11 @@ fn judge<'a>(
         Request::Split { path, most_split_directories: most, makes_room } => {
             split::judge_split(path, most, makes_room, evidence)?
         }
-        Request::Forget(path, it) if evidence.includes(it.queue) => Effect::Forget(path, it),
-        Request::Forget(..) => return Err(Redirect::Misrouted.into()),
+        Request::Forget { path, receipt, is_asked } if evidence.includes(receipt.queue) => {
+            let answer = if is_asked { Answer::Forgotten(evidence.has_page) } else { Answer::Done };
+            return Ok((Effect::Forget(path, receipt), Reply::Ok(answer)));
+        }
+        Request::Forget { .. } => return Err(Redirect::Misrouted.into()),
         Request::Merge(path) => split::judge_merge(path, evidence)?,
         Request::Transfer(ref transfer) => transfer::judge(transfer, evidence)?,
     };
@@ -322,7 +327,13 @@ impl Namespace {
                 self.state_compound(at, compound, transaction, &mut vote);
                 false
             }
-            Request::QuotaGet(_) | Request::Reap | Request::Forget(..) => false,
+            &Request::Forget { path, receipt, is_asked } => {
+                if is_asked && self.queue_with_page(path.name(), receipt).is_some() {
+                    vote.say(Fact::HasPage);
+                }
+                false
+            }
+            Request::QuotaGet(_) | Request::Reap => false,
         };
         self.state_volumes(request.ends(), &mut vote);
         self.state_would_trash(request.target(), transaction, &mut vote);
@@ -484,7 +495,7 @@ impl Namespace {
             Effect::Entry(effect) => self.apply_entry(at, &effect, actions)?,
             Effect::Import(effect) => self.apply_import(at, &effect, promised)?,
             Effect::Rename(effect) => self.apply_plain_rename(at, &effect, actions)?,
-            Effect::Forget(volume, receipt) => self.forget_dead(volume.name(), receipt),
+            Effect::Forget(volume, receipt) => _ = self.forget_dead(volume.name(), receipt),
             Effect::Limits(effect) => self.apply_limits(&effect)?,
             Effect::Split(effect) => self.apply_split(&effect)?,
             Effect::Merge(effect) => self.apply_merge(&effect, actions)?,

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_machine::{Growth, PartitionId, Payload, Transaction, Vote, Voting, codec};
+use gridlog_machine::{
+    Growth, LogFormat, Moment, PartitionId, Payload, Transaction, Vote, Voting, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use super::compound::{Legs, Report};
@@ -121,6 +123,8 @@ pub enum Fact<'a> {
     KeepsReplaced,
     /// From any holder: it has stopped looking for leases below the target, at a live one or at its limit.
     UnreadLeases,
+    /// From the partition that a receipt names: it has that whole page of dead files.
+    HasPage,
 }
 
 impl Fact<'_> {
@@ -423,6 +427,7 @@ pub struct Evidence<'a> {
     pub leased_until_ms: Option<u64>,
     pub has_unread_leases: bool,
     pub owes_files: bool,
+    pub has_page: bool,
     /// For a leg of an exchange: the entry that leaves the target's name.
     pub exchanged: Option<Found>,
     /// The participants that have yet to state their legs, and the legs of those that have.
@@ -489,8 +494,10 @@ impl<'a> Evidence<'a> {
     }
 
     /// Lets a leg pass the checks of memory.
-    pub fn assume_space(&mut self) {
+    pub fn assume_space(&mut self, at: Moment) {
         self.out_of_memory.clear();
+        // Format 5 still refused a split directory here, and so never judged its quotas.
+        self.would_grow_when_stopped &= at.format < LogFormat::V6;
     }
 
     pub fn add(&mut self, voter: PartitionId, vote: &'a [u8]) {
@@ -545,6 +552,7 @@ impl<'a> Evidence<'a> {
                 }
                 Fact::KeepsReplaced => self.keeps_replaced = true,
                 Fact::UnreadLeases => self.has_unread_leases = true,
+                Fact::HasPage => self.has_page = true,
                 Fact::OwesFiles => self.owes_files = true,
                 Fact::DefersLegs => self.deferring.push(voter),
                 Fact::Legs(legs) => {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_machine::StateMachine;
 use gridlog_machine::parts::{Costs, UnevenRepair};
+use gridlog_machine::{LogFormat, StateMachine};
 
 use super::trash::large_directory;
 use super::*;
@@ -338,4 +338,47 @@ fn a_replaced_file_that_is_queued_makes_no_room_for_one_from_elsewhere() {
     for op in [rename("/v/b", "/v/a"), FORCED_OFF].into_iter().chain(arrivals) {
         service.run(op).unwrap();
     }
+}
+
+fn asking_forget(page: &DeadPage) -> Vec<u8> {
+    let op = Op::CollectForget { path: "/v", receipt: page.receipt.unwrap() };
+    let mut command = codec::encode(&op);
+    Options::default().for_op(&op).append_to(&mut command);
+    command
+}
+
+#[test]
+fn a_forget_says_whether_it_forgot_its_page_from_format_6_on() {
+    for route in [Route::One(A), Route::many([home(), A])] {
+        for (format, answers) in [
+            (LogFormat::V5, [Answer::Done, Answer::Done, Answer::Done]),
+            (LogFormat::V6, [true, false, false].map(Answer::Forgotten)),
+        ] {
+            let mut service = history("/v/b", 0);
+            service.at.format = format;
+            let (whole, start) =
+                (service.dead_in(A, 0), service.one_after(Some(Receipt::start_of(A))));
+            let replies = [&start, &whole, &start]
+                .map(|it| service.send(route.clone(), false, &asking_forget(it)));
+            assert_eq!(replies, answers.map(Reply::Ok));
+            // A client of release 0.3 does not ask, and could not read the new answer.
+            let rest = service.dead_in(A, 0);
+            let old =
+                codec::encode(&Op::CollectForget { path: "/v", receipt: rest.receipt.unwrap() });
+            assert_eq!((rest.entries.len(), service.send(route.clone(), false, &old)), (2, DONE));
+            assert_eq!(service.collect(), NONE);
+        }
+    }
+}
+
+#[test]
+fn no_collector_takes_a_page_between_the_votes_on_it_and_the_commit() {
+    let mut service = history("/v/b", 0);
+    service.at.format = LogFormat::V6;
+    let (whole, start) = (service.dead_in(A, 0), service.one_after(Some(Receipt::start_of(A))));
+    let transaction = service.begin_bytes(&[home(), A], &asking_forget(&whole));
+    let old = codec::encode(&Op::CollectForget { path: "/v", receipt: start.receipt.unwrap() });
+    assert!(service.is_locked(&[A], &old, false) && service.is_locked(&[home(), A], &old, true));
+    assert!(!service.is_locked(&[A], &codec::encode(&delete("/v/c")), false));
+    assert_eq!(service.finish(transaction), Reply::Ok(Answer::Forgotten(true)));
 }

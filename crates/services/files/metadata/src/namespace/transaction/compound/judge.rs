@@ -131,7 +131,7 @@ impl Compound<'_> {
             plan => return then(plan),
         }
         // A quota's refusal comes first, and only the whole plan shows whether there is one.
-        legs.iter_mut().for_each(Evidence::assume_space);
+        legs.iter_mut().for_each(|leg| leg.assume_space(at));
         let plan = self.plan(at, whole, &legs, &moves).map_err(|_| Error::NoSpace.into());
         then(plan.map(|plan| Plan { lacks_space: true, wishes: None, ..plan }))
     }
