@@ -1,6 +1,7 @@
 """Two collectors list pages of different lengths, and the shorter is forgotten first.
 
-Forgetting the longer must then answer false, and leave its other files listed. CONTROL=1 forgets only the longer, which must answer true.
+Forgetting the longer must then answer false, and leave its other files listed.
+CONTROL=1 forgets only the longer, which must answer true.
 """
 
 from harness.case import CONTROL, main

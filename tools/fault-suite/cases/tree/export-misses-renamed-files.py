@@ -1,6 +1,7 @@
-"""Four clients rename files at random, between the directories of a volume on two shards, while it is exported five times.
+"""Four clients rename files at random between the directories of a split volume, while it is exported five times.
 
-Each file is known by its size. Every export must succeed, and list each file once and no path twice. In the control nothing is renamed.
+Each file is known by its size. Every export must succeed, and list each file once and no path twice.
+In the control nothing is renamed.
 """
 
 import itertools
@@ -42,7 +43,7 @@ def scenario():
             sizes, listed = sorted(int(it[1]) for it in files), {it[5] for it in files}
             if export.returncode or sizes != list(range(FILES)) or len(listed) != FILES:
                 wrong.append((export.returncode, len(files), len(set(sizes)), export.stderr[:100]))
-        return bool(wrong), f"under {renames} renames, these exports were wrong (status, records, files, error): {wrong}"
+        return bool(wrong), f"under {renames} renames, these were wrong (status, records, files, error): {wrong}"
 
 
 main(scenario)

@@ -1,7 +1,7 @@
 """A job commits by renaming a directory while `gridlog export` walks the volume.
 
-The directory goes from a part that the walk has not reached to one that it has passed. Its files exist throughout, and never leave
-the volume. The export must have those files, or fail and say why. The control renames first, and the export must then succeed.
+The directory goes from a part that the walk has not reached to one that it has passed. Its files never leave the
+volume. The export must have them, or fail and say why. The control renames first, and the export must then succeed.
 
 GAP=1: the export is paused meanwhile, and other writes push the rename out of the change feed.
 """
@@ -42,7 +42,7 @@ def scenario():
         said, missing, status = export.stderr.read(), FILES - listing.count("job/part-"), export.wait()
         is_explained = not CONTROL and status == 1 and "a directory was renamed meanwhile" in said
         is_right = is_explained or (missing, status) == (0, 0)
-        return not is_right, f"the export lacks {missing} of {FILES} files, exits with {status}, and says {said[:150]!r}"
+        return not is_right, f"it lacks {missing} of {FILES} files, exits with {status}, and says {said[:150]!r}"
 
 
 main(scenario)
