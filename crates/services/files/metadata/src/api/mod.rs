@@ -157,8 +157,7 @@ pub enum Op<'a> {
     /// partition `to`. All that is below them moves too, but of a split child only its entry.
     Transfer { path: &'a str, start: &'a str, end: Option<&'a str>, to: PartitionId },
     /// Undoes a split. The directory must have no split child, and one range, which the owner of
-    /// its entry must own. A repeat is harmless. Answers [`Answer::Forgotten`], or
-    /// [`Answer::Done`] in log format 5 and to a sender that has not [asked](Options::for_op) for that.
+    /// its entry must own. A repeat is harmless.
     Merge { path: &'a str },
     /// Asks the home partition who owns `path`, and the names in it that follow `after`. Answers
     /// [`Answer::Routes`], with about `extra_bytes` of the routes nearby.
@@ -284,7 +283,8 @@ pub enum Op<'a> {
     CollectSet { path: &'a str, collection: Option<Collection> },
     /// Lists files of the volume at `path` that have been dead for `min_age_s`. Answers [`Answer::Dead`].
     CollectList { path: &'a str, after: Option<Receipt>, min_age_s: u64, limit: Option<u32> },
-    /// Forgets the dead files of one page. A repeat is harmless.
+    /// Forgets the dead files of one page. A repeat is harmless. Answers [`Answer::Forgotten`], or
+    /// [`Answer::Done`] in log format 5 and to a sender that has not [asked](Options::for_op) for that.
     CollectForget { path: &'a str, receipt: Receipt },
     /// An [`Op::RemoveAll`] that may end leases below `path`. Made by [`Op::ending_leases`].
     RemoveLeased {
