@@ -4,14 +4,14 @@
 
 **How it showed.** A seated acceptor was moved, without `--force`, to an address that no machine had. A machine with another seat of its column then gained that address.
 
-**Cause.** Every machine truly denied the address, and the guard took that for proof of a new machine.
+**Cause.** The guard tried to find out which machine an address would be. It compared lookups, called each member's port at the address, and asked each machine whether it had it. Every machine truly denied the address, and the guard took that for proof of a new machine.
 
-**Fix.** The command calls the node's new address. If nothing accepts or refuses the call within 5 s, any machine may yet get the address. The move then needs `--force` if that could put every copy of a write in one place.
+**A first fix that fell short.** The command called the new address, and wanted `--force` if nothing answered. That missed an address which floats from a machine outside the cluster, and one that forwards a single port. Up to the end of the command, both are exactly a move to a new machine.
 
-**Test.** The case of this name. Its variant `FLOATING=1` is expected to fail.
+**Fix.** No guess can be right, so none is made. A seat or a replica moves only to an address that its own node says is its machine's, or to a name for the address that it has. For another machine the command names `member replace`. That starts the new node first, so the leader judges the machine on which it really runs.
 
-**Cost.** One more connection. Such a move to a machine that is off, or whose firewall drops the call, needs `--force`.
+**Test.** The case of this name demands the refusal, and then floats the address under `member replace`. Its old variant `FLOATING=1` could never pass beside its control, since the two were the same until the move had been judged. The control now demands that the replacement is made.
 
-**What remains, and why no guard can see it.** The address may be on a machine outside the cluster at the move, and pass to a member's machine later. Up to the end of the command, that is exactly a move to a new machine.
-An address that forwards only the node's port refuses the call as a new machine does, since nothing listens behind it yet. A guard could refuse these only by refusing every move to a new machine. Operators would then always give `--force`,
-and lose the other guards. Nor would that be enough, since any member's address can be handed to another machine with no command at all. `health` says `copies_in_one_place` once the node runs there.
+**Cost.** A move to another machine becomes a copy. A node that is down, or behind NAT, needs `--force` for a new address of its own machine.
+
+An address can still be handed to another machine with no command at all. `health` says `copies_in_one_place` once the node runs there.

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import threading
 import time
+import uuid
 from pathlib import Path
 
 from .case import now, shell
@@ -87,6 +88,14 @@ def add_machines(numbers):
         ]
     for command in commands:
         shell("ip", *command.split())
+    for n in numbers:
+        Path(f"/run/boot-db{n}").write_text(f"{uuid.uuid4()}\n")
+
+
+def spawn_on(cluster, number, *command, container_of=None, **more):
+    """Runs a program on the machine dbN, which has its own boot ID unless it is a container of another."""
+    script = f'mount --bind /run/boot-db{container_of or number} /proc/sys/kernel/random/boot_id && exec "$@"'
+    return cluster.spawn("netns", "exec", f"db{number}", "sh", "-c", script, "-", *command, program="ip", **more)
 
 
 class SlowLink:

@@ -263,8 +263,9 @@ fn an_acceptor_that_the_quorum_cannot_spare_is_not_moved() {
     kill(&shell, "acceptor-0-0");
     shell.fail(&order("acceptor-0-1"), "could elect no leader");
     shell.run("mkdir /v --timeout 60");
-    // The launcher leaves it down at this address.
-    shell.run(&order("acceptor-0-0").replace("127.0.0.1", "0.0.0.0"));
+    let away = order("acceptor-0-0").replace("127.0.0.1", "0.0.0.0");
+    shell.fail(&away, "acceptor-0-0 does not answer whether 0.0.0.0 is an address of its machine");
+    shell.run(&order("acceptor-0-0"));
 }
 
 #[test]

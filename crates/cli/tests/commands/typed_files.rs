@@ -135,10 +135,23 @@ fn a_listing_in_another_format_is_refused_and_an_odd_name_is_kept() {
 }
 
 #[test]
+fn a_placeholder_is_not_taken_for_a_zone() {
+    let shell = Shell::new();
+    for word in ["null", "None", "NULL", "nil", "-", "--", "N/A", "NaN", "undefined", "unknown"] {
+        shell.write("hosts", format!("db1 east\ndb2 {word}\ndb3 west\n"));
+        shell.fail("init --hosts hosts", &format!("line 2: {word:?} stands for a missing value"));
+    }
+    shell.write("hosts", "db1 na-1\ndb2 nullarbor\ndb3 0\n");
+    shell.run("init --hosts hosts");
+}
+
+#[test]
 fn a_mistyped_address_or_zone_changes_no_member() {
     let shell = Shell::with_cluster("--plain");
     shell.fail("member add proxy --no-wait --address root@localhost:1", "is not a host name");
     shell.fail("member move node-0 --zone east,west", "cannot name a zone");
+    shell.fail("member move node-0 --zone None", "stands for a missing value");
+    shell.fail("shard add --address localhost:1@null", "stands for a missing value");
     shell.fail("shard add --address localhost:1@east@west", "cannot name a zone");
     shell.run("member move node-0 --zone east --force");
     shell.fail("member move node-1 --zone East --force", "zone East is spelled east");

@@ -8,7 +8,8 @@ use strum::VariantArray;
 use crate::LayoutError;
 use crate::spelling::check_host;
 pub use crate::spelling::{
-    check_new_address, check_spellings, check_zone, host_key, names_loopback, zone_key,
+    check_new_address, check_spellings, check_zone, host_key, is_placeholder, names_loopback,
+    zone_key,
 };
 
 /// Words that head a column of hosts, and that nobody calls a machine.

@@ -45,10 +45,23 @@ pub fn check_new_address(address: &str) -> Result<(), String> {
     check_host(split_address(address).unwrap_or_default().0)
 }
 
+/// Whether `zone` is what a script or a spreadsheet writes for a value that is missing.
+pub fn is_placeholder(zone: &str) -> bool {
+    let words = "false missing na nan nil none null tbd undef undefined unknown unset";
+    let letters = zone.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
+    !zone.is_empty() && (letters.is_empty() || words.split(' ').any(|word| word == letters))
+}
+
 /// The empty zone is that of a node which has none.
 pub fn check_zone(zone: &str) -> Result<(), String> {
     if zone.parse::<IpAddr>().is_ok() {
         return Err(format!("{zone} is an address, where a zone was expected"));
+    }
+    if is_placeholder(zone) {
+        return Err(format!(
+            "{zone:?} stands for a missing value, and would count as a zone of its own; give the \
+             machine's true zone, or another name to a zone that is really called so"
+        ));
     }
     let allowed = |it: char| it.is_alphanumeric() || "-_./: ".contains(it);
     let is_valid = zone.chars().all(allowed) && zone == zone.trim();

@@ -122,8 +122,8 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     settings.is_disk_trusted = options.trust_disk;
     settings.is_only_copy = options.is_only_copy;
     let (location, saved_location) = (Location::of(dir.fs().path())?, dir.location()?);
+    settings.is_folder_copied = saved_location.as_ref().is_some_and(|saved| !saved.is(&location));
     let unsaved_location = Some(location).filter(|it| Some(it) != saved_location.as_ref());
-    settings.is_folder_copied = saved_location.is_some() && unsaved_location.is_some();
     if member.shard.is_some() && settings.state_limit_bytes > memory_in_force() {
         let mib = memory_in_force() >> 20;
         tracing::warn!(
@@ -138,7 +138,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     cx.introduced = tls.as_ref().map(|_| Default::default());
     let mut host = Host::new(cx, recovered);
     host.saved_places = places.clone();
-    host.host_id = crate::host_id::find(endpoint.local_address()?);
+    host.host_ids = crate::host_id::find(endpoint.local_address()?).unwrap_or_default();
     host.has_address = crate::host_id::has_address;
     host.cx.audit_trail.labels = Some(S::PARTS.labels);
     let auditor = crate::auditor::Auditor::start(&options.data, &mut host.cx);

@@ -25,6 +25,8 @@ const PLACES_FILE: &str = "backup-places";
 const PLACES: Format = Format { kind: *b"places  ", version: 1 };
 const LOCATION_FILE: &str = "location";
 const LOCATION: Format = Format { kind: *b"location", version: 1 };
+const CARDS_FILE: &str = "cards";
+const CARDS: Format = Format { kind: *b"netcards", version: 1 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
 const DEBRIS: [&str; 3] = ["lost+found", "identity.draft", "copy-of-identity.draft"];
 
@@ -288,11 +290,17 @@ impl DataDir {
 
     /// Where this folder was when its acceptor last voted, unless that is not recorded or is damaged.
     pub fn location(&self) -> io::Result<Option<Location>> {
-        Ok(self.read(LOCATION_FILE)?.and_then(|file| LOCATION.decode(&file).ok()))
+        let cards = self.read(CARDS_FILE)?.and_then(|file| CARDS.decode(&file).ok());
+        let Some(file) = self.read(LOCATION_FILE)? else { return Ok(None) };
+        let Ok(mut location) = LOCATION.decode::<Location>(&file) else { return Ok(None) };
+        location.overridden_addresses = cards.flatten();
+        Ok(Some(location))
     }
 
     pub fn save_location(&self, location: &Location) -> io::Result<()> {
-        self.fs.replace_file(LOCATION_FILE, &LOCATION.encode(location))
+        let (most, cards) =
+            (LOCATION.encode(location), CARDS.encode(&location.overridden_addresses));
+        self.fs.replace_files(&[(CARDS_FILE, &cards), (LOCATION_FILE, &most)])
     }
 
     /// The whole of a small file, if it exists. A page that cannot be read counts as a garbled one.

@@ -38,7 +38,8 @@ def scenario():
     if not CONTROL:
         hosts[OLD].terminate()
         hosts[OLD].wait()
-    site.run("member", "move", name, "--address", NEW + ":7400", config=config)
+    # A node that is down cannot say that the address is its machine's.
+    site.run("member", "move", name, "--address", NEW + ":7400", *([] if CONTROL else ["--force"]), config=config)
     time.sleep(1)
     hosts[OLD].terminate()
     hosts[OLD].wait()

@@ -13,7 +13,7 @@ import subprocess
 
 from harness.case import CONTROL, main, need, shell, wait_for, within
 from harness.cluster import Cluster
-from harness.network import add_machines
+from harness.network import add_machines, spawn_on
 from harness.programs import PROGRAM, end
 
 ALONE = os.environ.get("ALONE") == "1"
@@ -36,7 +36,7 @@ def start(cluster, n):
     names = write(cluster.path(f"names{n}"), names_seen_by(n))
     host = f"{PROGRAM} host --host db{n} --data {cluster.path(f'db{n}')} --format"
     script = f"mount --bind {names} /etc/hosts && exec {host}"
-    cluster.spawn("netns", "exec", f"db{n}", "sh", "-c", script, program="ip")
+    spawn_on(cluster, n, "sh", "-c", script)
 
 
 def listening(n):
@@ -51,7 +51,7 @@ def try_gateways(cluster):
     found = {}
     for name in "db1", "two":
         script = f"mount --bind {names} /etc/hosts && RESOLV_MULTI=on exec {PROGRAM} gateway --listen {name}:0"
-        gateway = cluster.spawn("netns", "exec", "db1", "sh", "-c", script, program="ip", stdout=subprocess.PIPE)
+        gateway = spawn_on(cluster, 1, "sh", "-c", script, stdout=subprocess.PIPE)
         port = need(gateway.stdout.readline(), "the gateway did not start").rpartition(":")[2]
         found[name] = [ip for ip in ("10.9.0.1", "10.9.0.11") if is_accepted(ip, int(port))]
         end(gateway)

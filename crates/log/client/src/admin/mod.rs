@@ -22,7 +22,7 @@ use gridlog_transport::handshake::{Rejection, WireError};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 
-pub use self::aliases::{Aliases, aliases_of};
+pub use self::aliases::is_machine_of;
 pub use self::audit_trail::{audit_trails, record_backup};
 use self::line::Line;
 pub use self::line::ReplicaReader;

@@ -108,6 +108,8 @@ fn a_host_with_data_and_no_zone_is_a_trouble_among_hosts_that_have_one() {
     let mut membership = Membership::clone(&three_zones().0.membership);
     let unlabelled = membership.id_of("replica-0-1").unwrap();
     membership.nodes.get_mut(&unlabelled).unwrap().zone.clear();
+    Reports::of(membership.clone()).expect(Severity::Warning, &["zone_unclear host replica-0-1"]);
+    membership.nodes.get_mut(&unlabelled).unwrap().zone = "null".into();
     Reports::of(membership).expect(Severity::Warning, &["zone_unclear host replica-0-1"]);
 }
 

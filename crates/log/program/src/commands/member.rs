@@ -3,8 +3,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
-use gridlog_cluster::{Weakening, hosts, zone_of_host};
-use gridlog_log_client::admin::{self, Aliases};
+use gridlog_cluster::{hosts, zone_of_host};
+use gridlog_log_client::admin;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
 use super::machine;
@@ -52,6 +52,8 @@ enum Order {
         host: String,
     },
     /// Change a node's addresses or zone. It keeps its name and its disk
+    ///
+    /// A replica, or an acceptor with a seat, must stay on its machine. `member replace` puts it on another.
     Move {
         name: String,
         #[command(flatten)]
@@ -274,19 +276,28 @@ async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Resu
     ensure!(place.address.is_some() || place.zone.is_some(), "give a new --address or --zone");
     let present = operator.membership().await?;
     let node = id_of(&present, name)?;
+    let mut moved = present.nodes[&node].clone();
+    place.apply(&mut moved, &present)?;
+    let machine = match operator.is_forced() {
+        true => Ok(()),
+        false => check_same_machine(operator, node, moved.host(), &present).await,
+    };
     let relocate = |next: &mut Membership| {
         let mut member = next.nodes.get(&node).context(Stale::NodeRemoved)?.clone();
+        // The healer may have put a spare to use since the command began.
+        let holds_data = member.shard.is_some() || next.grid.column_of(node).is_some();
+        if let (true, Err(doubt)) = (holds_data && member.address != moved.address, &machine) {
+            bail!(
+                "{doubt}. A seat or a replica is not moved to another machine, which could turn out \
+                 to hold the other copies; use `gridlog member replace {name} --address {}`. If it is \
+                 the same machine, add --force",
+                moved.address
+            );
+        }
         place.apply(&mut member, next)?;
         next.nodes.insert(node, member);
         Ok(())
     };
-    let mut outcome = Membership::clone(&present);
-    relocate(&mut outcome)?;
-    let host = outcome.nodes[&node].host();
-    let is_new_host = present.machine_key(host) != present.machine_key(present.nodes[&node].host());
-    if is_new_host && !operator.is_forced() {
-        check_aliases(operator, node, &outcome).await?;
-    }
     let membership = operator.change(relocate).await?;
     let member = membership.nodes.get(&node).context(Stale::NodeRemoved)?;
     eprintln!("{name} is now at {}", member.address);
@@ -299,38 +310,23 @@ async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Resu
     Ok(())
 }
 
-/// Guards the `outcome` of a move with the other names of the node's new host, which the leader can
-/// learn only after the change.
-async fn check_aliases(
+async fn check_same_machine(
     operator: &Operator,
-    moved: NodeId,
-    outcome: &Membership,
+    node: NodeId,
+    host: &str,
+    present: &Membership,
 ) -> anyhow::Result<()> {
-    let stores = outcome.grid.acceptors().chain(outcome.with_role(Role::Replica));
-    let others = Vec::from_iter(stores.filter(|&it| it != moved));
-    let survey = operator.survey_awaiting(&others).await?;
-    let (present, host) = (&*survey.membership, outcome.nodes[&moved].host());
-    let Aliases { certain, possible } =
-        admin::aliases_of(&outcome.nodes[&moved], &operator.cluster, &survey).await;
-    let mut outcome = outcome.clone();
-    operator.check_redundancy(present, &outcome)?;
-    for known in certain {
-        outcome.join_hosts(known, host);
-        let checked = operator.check_redundancy(present, &outcome);
-        checked.with_context(|| format!("{host} is the same machine as {known}"))?;
+    let member = &present.nodes[&node];
+    if present.machine_key(host) == present.machine_key(member.host()) {
+        return Ok(());
     }
-    // A mere possibility must not hold up a repair, unless it could lose data.
-    for known in possible {
-        let mut outcome = outcome.clone();
-        outcome.join_hosts(known, host);
-        if let Some(risk @ Weakening::Concentration(_)) = Weakening::between(present, &outcome) {
-            bail!(
-                "{host} may be the same machine as {known}, since one of them cannot be looked up or \
-                 does not answer. If it is, {risk}. If it is not, add --force"
-            );
+    match admin::is_machine_of(node, host, &operator.cluster, present).await {
+        Ok(true) => Ok(()),
+        Ok(false) => bail!("{host} is not an address of the machine of {}", member.name),
+        Err(_) => {
+            bail!("{} does not answer whether {host} is an address of its machine", member.name)
         }
     }
-    Ok(())
 }
 
 impl Newcomer {

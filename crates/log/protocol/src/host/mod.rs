@@ -51,8 +51,8 @@ pub struct Host<R: ReplicaRole> {
     /// The log's format, once a server has shown it to be later than any that this node serves. The
     /// node can do nothing more, so the driver ends the process.
     pub unserved_format: Option<LogFormat>,
-    /// The machine that the node runs on, if the driver can tell.
-    pub host_id: Option<HostId>,
+    /// The machine that the node runs on, as nodes name it from each format on, if the driver can tell.
+    pub host_ids: BTreeMap<LogFormat, HostId>,
     /// Whether that machine has an address, as far as the driver can tell.
     pub has_address: fn(IpAddr) -> bool,
     /// The host that the membership gave this node at its start, for which alone that ID speaks.
@@ -102,7 +102,7 @@ impl<R: ReplicaRole> Host<R> {
         // Its vote log may be the first to tell a node that it has been removed.
         let has_shard = cx.membership.has_role(cx.me, Role::Replica);
         Host {
-            host_id: None,
+            host_ids: BTreeMap::new(),
             has_address: |_| false,
             started_on: cx.membership.nodes.get(&cx.me).map(|it| it.host().into()),
             next_host_report: Default::default(),
@@ -252,6 +252,8 @@ impl<R: ReplicaRole> Host<R> {
             Message::Batcher(message) | Message::BulkyPong(message) => {
                 self.batcher.as_mut()?.on_message(from, message, cx)
             }
+            // That epoch may have had another format, in which machines have other IDs.
+            Message::Leader(ToLeader::RunsOn(_)) if epoch != cx.membership.epoch => {}
             Message::Leader(message) => self.leader.as_mut()?.on_message(from, message, cx),
             Message::Proxy(message) => self.proxy.as_mut()?.on_message(from, message, cx),
             Message::Acceptor(message) => self.acceptor.as_mut()?.on_message(from, message, cx),
@@ -292,7 +294,7 @@ impl<R: ReplicaRole> Host<R> {
     /// reports. Batchers and unbatchers hold no data, and have no other need of a link to a leader.
     fn report_host(&mut self) {
         let cx = &mut self.cx;
-        let Some(id) = self.host_id.filter(|_| cx.membership.format >= LogFormat::V5) else {
+        let Some((_, &id)) = self.host_ids.range(..=cx.membership.format).next_back() else {
             return;
         };
         let is_edge = self.batcher.is_some() || self.unbatcher.is_some();

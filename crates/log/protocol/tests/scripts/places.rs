@@ -6,7 +6,9 @@ use crate::harness::{Cluster, MAJORITY, Shape};
 
 /// Each pair is a node and the machine that it runs on.
 fn run_on(c: &mut Cluster, machines: &[(&str, &str)]) {
-    machines.iter().for_each(|(node, machine)| c.host(node).host_id = Some(HostId::of(machine)));
+    for (node, machine) in machines {
+        c.host(node).host_ids = [(LogFormat::V5, HostId::of(machine))].into();
+    }
     c.run_ms(3000);
 }
 
@@ -54,6 +56,26 @@ fn no_node_names_its_machine_before_format_5() {
     c.restart_all_with(|first| first.format = LogFormat::V4);
     run_on(&mut c, &[("a1", "x"), ("a2", "x"), ("a3", "y")]);
     assert!(c.sent("* > * RunsOn").is_empty());
+}
+
+#[test]
+fn containers_of_one_machine_are_joined_from_format_6_and_no_alias_is_lost_before() {
+    let mut c = Cluster::new(MAJORITY);
+    c.restart_all_with(|first| first.format = LogFormat::V5);
+    // `r1` stands for a node of release 0.3.0, in the container of `a1`.
+    run_on(&mut c, &[("a1", "x/1"), ("r1", "x/1"), ("a2", "x/2"), ("a3", "y/1")]);
+    let upgrade = |c: &mut Cluster, node, machine| {
+        c.host(node).host_ids.insert(LogFormat::V6, HostId::of(machine));
+        c.run_ms(3000);
+        assert!(are_one_machine(c, ["a1", "r1"]) && !are_one_machine(c, ["a1", "a2"]));
+    };
+    for (node, machine) in [("a1", "x"), ("a2", "x"), ("a3", "y"), ("r1", "x")] {
+        upgrade(&mut c, node, machine);
+    }
+    c.reconfigure(|next| next.format = LogFormat::V6).unwrap();
+    c.run_ms(3000);
+    assert!(are_one_machine(&mut c, ["a1", "r1"]) && are_one_machine(&mut c, ["a1", "a2"]));
+    assert!(!are_one_machine(&mut c, ["a1", "a3"]));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The troubles of where the nodes are, whether or not they are up.
 
+use gridlog_cluster::hosts::is_placeholder;
 use gridlog_cluster::{Concentration, Copies, Domain};
 use gridlog_protocol::membership::{FaultSet, FaultSets};
 use gridlog_protocol::{Member, Membership, NodeId, Role};
@@ -59,6 +60,9 @@ fn unclear_zone(host: &FaultSet, membership: &Membership, sets: &FaultSets) -> O
         true if is_zoned() => "it has no zone, so it counts as a part of every zone".into(),
         false if zones.len() > 1 => {
             format!("its nodes name the zones {}, so it counts as a part of each", zones.join(", "))
+        }
+        false if zones.iter().any(|zone| is_placeholder(zone)) => {
+            format!("its zone {:?} stands for a missing value, yet counts as a zone", zones[0])
         }
         _ => return None,
     };
