@@ -1,7 +1,7 @@
 """A seat is sent to an address that a machine with another seat of its column gains afterwards.
 
-A machine outside the cluster has the address at first. `member move` must refuse, and name `member replace`. The address
-floats to db1 once that command has added its node, and the node starts there. The seat must not pass to it.
+A machine outside the cluster has the address at first. `member move` must refuse, and name `member replace`. The
+address floats to db1 once that command has added its node, and the node starts there. The seat must not pass to it.
 With UNUSED=1 no machine has the address at first. CONTROL=1 leaves it on the outside machine, which must get the seat.
 """
 
@@ -28,7 +28,7 @@ def scenario() -> tuple[bool, str]:
         old = next(it for it in on_host(cluster, HOSTS[2]) if it.startswith("acceptor"))
         if not CONTROL:
             is_moved, said = cluster.outcome("member", "move", old, "--address", f"{LATER}:7500")
-            if is_moved or "gridlog member replace" not in said:
+            if is_moved or "member replace" not in said:
                 return True, f"the move was {'made' if is_moved else 'refused'}: {said}"
 
         with open(cluster.path("replace.log"), "w") as log:

@@ -32,7 +32,7 @@ def scenario():
         moved = next(it for it in on_host(cluster, HOSTS[2]) if it.startswith("acceptor"))
         for host in [] if CONTROL else [SECOND, PUBLIC, "db1.invalid", NEW]:
             is_moved, said = cluster.outcome("member", "move", moved, "--address", f"{host}:7500")
-            if is_moved or "gridlog member replace" not in said:
+            if is_moved or "member replace" not in said:
                 return True, f"the move to {host} was {'made' if is_moved else 'refused'}: {said}"
         is_moved, said = cluster.outcome("member", "move", moved, "--address", f"{OWN}:7500")
         return not is_moved, f"the move within its machine gave: {said}"

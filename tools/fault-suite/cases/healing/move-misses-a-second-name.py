@@ -19,7 +19,7 @@ def scenario():
         moved, replica = (next(it for it in nodes if it.startswith(role)) for role in ("acceptor", "replica"))
         for name in [] if CONTROL else [moved, replica]:
             is_moved, said = cluster.outcome("member", "move", name, "--address", "db1:7500")
-            if is_moved or "gridlog member replace" not in said:
+            if is_moved or "member replace" not in said:
                 return True, f"the move to the second name gave: {said}"
         is_moved, said = cluster.outcome("member", "move", moved, "--address", "db3:7500")
         return not is_moved, f"the move within its machine gave: {said}"
