@@ -21,6 +21,7 @@ Names with underscores are in `crates/cli/tests`, and those with hyphens are cas
 | `move_unfinished` | `an_abandoned_move_needs_attention_until_it_is_cancelled_or_finished` |
 | `certificate_expiring` | `certificates_that_are_about_to_expire_need_attention_until_they_are_renewed` |
 | `revocation_missing` | `a_revocation_is_missing_until_the_nodes_have_the_operators_list` |
+| `key_unrevoked` | `a_removal_revokes_its_key_and_health_names_a_key_that_still_works` |
 | `stray_seed` | `health_warns_of_a_seed_that_is_no_server_and_a_local_cluster_keeps_none` |
 | `copies_in_one_place` | `putting_a_write_quorum_in_one_zone_needs_force_and_is_a_trouble_until_it_is_undone` |
 | `log_stalled` | `stalled-log-is-named`, with hung disks and with links that lose large packets |

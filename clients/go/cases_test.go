@@ -139,13 +139,23 @@ func TestRevocations(t *testing.T) {
 		unicode.UTF8, unicode.UTF8BOM,
 		unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), unicode.UTF16(unicode.BigEndian, unicode.UseBOM),
 	}
-	for text, wanted := range table[[]string](t, "revocations.json") {
+	type outcome struct {
+		Names   []string
+		Refusal string
+	}
+	for text, wanted := range table[outcome](t, "revocations.json") {
 		for _, end := range []string{"\n", "\r\n", "\r"} {
 			for _, it := range encodings {
 				saved := must(it.NewEncoder().String(strings.ReplaceAll(text, "\n", end)))(t)
 				check(t, os.WriteFile(path, []byte(saved), 0o600))
 				names := slices.Compact(slices.Sorted(slices.Values(must(gridlog.RevokedIn(path))(t))))
-				equal(t, strings.Join(names, "\n"), strings.Join(wanted, "\n"))
+				equal(t, strings.Join(names, "\n"), strings.Join(wanted.Names, "\n"))
+				line, words, isRefused := strings.Cut(wanted.Refusal, ": ")
+				if !isRefused {
+					check(t, gridlog.CheckLinesIn(path))
+				} else if _, err := gridlog.LoadTLS(path, path); err == nil || !strings.Contains(err.Error(), line+" ") || !strings.Contains(err.Error(), words) {
+					t.Errorf("%q gave %v", text, err)
+				}
 			}
 		}
 	}

@@ -374,10 +374,10 @@ class Faults:
         self.kill_one()
         self.load.finish(bench, self.recorder)
 
-    def order(self, *args, crash=False, stall=False, promise="keeps working"):
+    def order(self, *args, crash=False, stall=False, promise="keeps working", program=None):
         """Runs an operator's command, starting the nodes that it adds, perhaps with a fault in its way."""
         cluster = self.cluster
-        command = cluster.program.spawn(*args, "--timeout", RECOVERY_SECONDS)
+        command = (program or cluster.program).spawn(*args, "--timeout", RECOVERY_SECONDS)
         if stall:
             epoch = cluster.status["epoch"]
             wait_for(lambda: cluster.look() and cluster.status["epoch"] > epoch or command.poll() is not None, 10)

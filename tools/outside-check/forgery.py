@@ -182,10 +182,11 @@ class ForgeryFaults(KeyFaults):
         program = self.steal(name)
         thief = Thief(cluster, name, Path(program.config).with_name("certs"))
         cluster.kill([name])
-        if not self.order("member", "replace", name):
+        if not self.replace_unrevoked(name):
             return cluster.start(name)
         if self.recovers("a replacement"):
             self.forge(thief, program, lambda members: [thief.id, members.next_id, random.choice(list(members.members))], is_member=False)
+        self.revoke(name)
 
 
 def check_forgeries(history):

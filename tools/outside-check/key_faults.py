@@ -40,6 +40,10 @@ class KeyFaults(Faults):
             shutil.copy(cluster.folder / "certs" / file, folder / "certs")
         return replace(cluster.program, config=shutil.copy(cluster.program.config, folder), tenant=name)
 
+    def replace_unrevoked(self, name):
+        """Gives the order from a machine whose ca.pem is copied nowhere."""
+        return self.order("member", "replace", name, program=self.steal("admin"))
+
     def try_key(self, thief, pipe):
         """Each attempt would change a register that other clients judge, had it any effect."""
         register = random.choice(self.places.registers)
@@ -122,7 +126,7 @@ class KeyFaults(Faults):
         name = random.choice([random.choice(seated), *(random.choice(cluster.named(role)) for role in ("leader", "proxy", "replica"))])
         thief = self.steal(name)
         cluster.kill([name])
-        if not self.order("member", "replace", name):
+        if not self.replace_unrevoked(name):
             return cluster.start(name)
         if random.random() < 0.5:
             self.revoke(name)
@@ -132,6 +136,7 @@ class KeyFaults(Faults):
         self.must_serve(f"the removed {name}")
         if name in cluster.look():
             self.trouble(f"the removed {name} is a member again", PROMISE)
+        self.revoke(name)
 
 
 def check_withdrawn_keys(history):

@@ -12,7 +12,7 @@ from conftest import LONG
 
 import gridlog
 from gridlog import errors
-from gridlog._authority_file import decode, revoked_in
+from gridlog._authority_file import certificates_in, check_lines, decode, revoked_in
 
 CASES = Path(__file__).parents[2] / "cases"
 CALLS = json.loads((CASES / "calls.json").read_bytes())
@@ -91,4 +91,10 @@ def test_revocations(text):
     for saved in [text.replace("\n", end) for end in ["\n", "\r\n", "\r"]]:
         marked = [f"\ufeff{saved}".encode(it) for it in ["utf-8", "utf-16-le", "utf-16-be"]]
         for encoded in [saved.encode(), *marked]:
-            assert revoked_in(decode(encoded)) == set(REVOCATIONS[text])
+            assert revoked_in(decode(encoded)) == set(REVOCATIONS[text].get("names", []))
+            if refusal := REVOCATIONS[text].get("refusal"):
+                line, _, words = refusal.partition(": ")
+                with pytest.raises(ValueError, match=f"^{line} .*{words}"):
+                    certificates_in(decode(encoded))
+            else:
+                check_lines(decode(encoded))

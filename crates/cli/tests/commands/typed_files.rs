@@ -47,12 +47,21 @@ fn hosts_volumes_configurations_and_workloads_are_read_however_they_were_saved()
 fn revocations_are_read_as_the_go_and_python_clients_read_them() {
     let shell = Shell::new();
     let table = include_str!("../../../../clients/cases/revocations.json");
-    for (text, names) in serde_json::from_str::<BTreeMap<String, BTreeSet<String>>>(table).unwrap()
+    for (text, case) in serde_json::from_str::<BTreeMap<String, serde_json::Value>>(table).unwrap()
     {
+        let names = case["names"].as_array().into_iter().flatten();
+        let names = BTreeSet::from_iter(names.map(|it| it.as_str().unwrap().to_owned()));
+        let refusal = case["refusal"].as_str().and_then(|it| it.split_once(": "));
         let plain = [text.replace('\n', "\r").into_bytes(), text.clone().into_bytes()];
         for saved in as_windows_saves(&text).into_iter().chain(plain) {
             shell.write("ca.pem", saved);
-            assert_eq!(revoked_in(&shell.path("")).unwrap(), names, "{text:?}");
+            match (revoked_in(&shell.path("")).map_err(|it| it.to_string()), refusal) {
+                (Ok(found), None) => assert_eq!(found, names, "{text:?}"),
+                (Err(said), Some((line, words))) => {
+                    assert!(said.contains(&format!("{line} ")) && said.contains(words), "{said}")
+                }
+                (outcome, _) => panic!("{text:?} gave {outcome:?}"),
+            }
         }
     }
 }

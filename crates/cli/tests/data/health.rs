@@ -341,6 +341,31 @@ async fn a_revocation_is_missing_until_the_nodes_have_the_operators_list() {
     eventually("all to be well", || health().status.success()).await;
 }
 
+#[tokio::test]
+async fn a_removal_revokes_its_key_and_health_names_a_key_that_still_works() {
+    let site = site_with_split_volume(256).await;
+    let certs = site.dir.path().join("certs");
+    let (list, original) =
+        (certs.join("ca.pem"), std::fs::read_to_string(certs.join("ca.pem")).unwrap());
+    let said = || String::from_utf8(site.command("health").output().unwrap().stdout).unwrap();
+    site.run("certs client gateway-1 --all-volumes");
+    for name in ["web-1", "web-2", "gateway-1"] {
+        site.run(&format!("member add sidecar --name {name} --no-wait"));
+    }
+    site.run("member remove web-1 web-2 gateway-1");
+    let revoked = gridlog_client::tls::revoked_in(&certs).unwrap();
+    assert_eq!(Vec::from_iter(revoked), ["web-1", "web-2"], "a client's name must be left alone");
+    site.refuses("member add sidecar --name web-1 --no-wait", "has been revoked");
+    assert!(said().contains("warning: gateway-1: it has been removed"), "{}", said());
+
+    std::fs::write(&list, format!("{original}revoked: gateway-1, web-1, wbe-2\n")).unwrap();
+    assert!(said().contains("warning: web-2: it has been removed"), "{}", said());
+    assert!(said().contains("warning: wbe-2: ca.pem revokes this name, but no"), "{}", said());
+    std::fs::write(&list, format!("{original}revoked: gateway-1, web-1, web-2, 'other'\n"))
+        .unwrap();
+    eventually("all to be well", || said().starts_with("All is well")).await;
+}
+
 async fn all_succeed<T, E>(requests: impl Iterator<Item: Future<Output = Result<T, E>>>) -> bool {
     futures_util::future::join_all(requests).await.iter().all(Result::is_ok)
 }

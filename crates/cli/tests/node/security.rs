@@ -137,8 +137,12 @@ async fn a_nodes_key_gives_no_orders_and_reads_no_files_unless_the_node_may_run_
 
     let leader = namespace(&cluster_as(&site, "leader-1"));
     leader.stat("/secret").await.unwrap();
+    // The revocations stay in the operator's own folder, so the nodes have only the removal to go by.
+    let mut config = site.nodes.config().clone();
+    config.tls.as_mut().unwrap().dir = site.copy_key("admin");
+    config.save(site.dir.path().join("own.toml")).unwrap();
     for node in ["sidecar-0", "leader-1"] {
-        site.run(&format!("member remove {node} --force"));
+        site.run(&format!("--config own.toml member remove {node} --force"));
         let status = || site.command(&format!("--as {node} status")).output().unwrap();
         eventually(|| String::from_utf8_lossy(&status().stderr).contains("denied"));
     }

@@ -17,6 +17,7 @@ mod machines;
 pub mod mover;
 mod naming;
 pub mod operator;
+mod removed_keys;
 mod residents;
 mod supervisor;
 pub mod table;

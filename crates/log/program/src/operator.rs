@@ -2,8 +2,8 @@
 //!
 //! Each step is an edit, which [`Change`] derives from the latest membership and makes at most once.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,11 +19,11 @@ use gridlog_log_client::Cluster;
 use gridlog_log_client::admin::health::Untested;
 use gridlog_log_client::admin::{self, Survey, health};
 use gridlog_protocol::membership::{Domain, Flag, zone_key};
-use gridlog_protocol::readdressing::Addresses;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId, Slot};
 use tokio::time::{Instant, sleep};
 
 use crate::common::{ConfigPath, eprintln, seconds};
+use crate::removed_keys;
 use crate::table::some_of;
 
 pub const POLL: Duration = Duration::from_millis(100);
@@ -56,16 +56,15 @@ pub struct Operator {
     may_weaken: bool,
     /// Held until the nodes that were given them have started.
     ports: Ports,
-    base_port: Option<u16>,
-    /// The `[addresses]` of the configuration.
-    listed: BTreeMap<String, Addresses>,
+    config: Config,
+    /// The nodes that this command has removed, whose keys it has yet to revoke.
+    removed: RefCell<Vec<Member>>,
 }
 
 impl Operator {
     pub fn new(config: &ConfigPath, Patience { timeout }: Patience) -> anyhow::Result<Operator> {
         let (cluster, config_path) = (config.cluster()?, config.path());
-        let (initial, ports) = Default::default();
-        let Config { base_port, addresses: listed, .. } = config.load()?;
+        let (initial, ports, removed) = Default::default();
         Ok(Operator {
             cluster,
             config_path,
@@ -73,8 +72,8 @@ impl Operator {
             initial,
             may_weaken: false,
             ports,
-            base_port,
-            listed,
+            config: config.load()?,
+            removed,
         })
     }
 
@@ -246,7 +245,10 @@ impl Operator {
         let changed = next.nodes.iter().filter(|&(id, it)| present.nodes.get(id) != Some(it));
         for (_, Member { name, address, http, .. }) in changed {
             ensure!(
-                self.listed.get(name).is_none_or(|listed| listed.each_ref() == [address, http]),
+                self.config
+                    .addresses
+                    .get(name)
+                    .is_none_or(|listed| listed.each_ref() == [address, http]),
                 "{name} is listed under [addresses] in the configuration, which overrules the log; \
                  take it out of every copy, and restart the nodes one at a time"
             );
@@ -283,7 +285,7 @@ impl Operator {
             "say where {} will run with --address HOST:PORT",
             member.name
         );
-        (member.address, member.http) = match self.base_port {
+        (member.address, member.http) = match self.config.base_port {
             Some(base) => self.ports.take_pair_from(base, of)?,
             None => (self.ports.take()?, self.ports.take()?),
         };
@@ -336,8 +338,9 @@ impl Operator {
         }
     }
 
-    /// Revoking is left to the operator, since a revoked node could not be told of its removal.
-    pub fn explain_removal(&self, name: &str) {
+    /// Says what to do with the folder of a node that has been removed, and notes its key.
+    pub fn note_removal(&self, member: &Member) {
+        let name = &member.name;
         let had_diverged = |it: &Arc<Membership>| {
             it.with_flag(Flag::Diverged).any(|node| it.name_of(node) == name)
         };
@@ -347,9 +350,12 @@ impl Operator {
             ),
             false => eprintln!("removed {name}; its data folder is no longer needed"),
         }
-        if self.cluster.revoked().is_some_and(|revoked| !revoked.contains(name)) {
-            eprintln!("once it has stopped, withdraw its key with `gridlog certs revoke {name}`");
-        }
+        self.removed.borrow_mut().push(member.clone());
+    }
+
+    /// Ends a command that may have removed nodes, also one that has failed part of the way.
+    pub async fn revoke_removed(&self) {
+        removed_keys::revoke(&self.removed.take(), &self.cluster, &self.config).await
     }
 
     /// Whether a running `gridlog up` will start and stop this member.

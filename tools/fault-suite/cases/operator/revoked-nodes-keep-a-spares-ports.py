@@ -1,9 +1,9 @@
 """A machine that was drained while it was down must be able to come back as a spare, with TLS too.
 
-Its nodes' keys are revoked, as the manual says. It boots, is added as a spare, and gets ca.pem with the new
+Its nodes' keys are revoked by that. It boots, is added as a spare, and gets ca.pem with the new
 certificates.
 
-CONTROL=1 revokes nothing.
+With CONTROL=1 the revocations reach no machine.
 """
 
 import os
@@ -11,6 +11,7 @@ import shutil
 import time
 
 from harness.case import CONTROL, main, short, wait_for, within
+from harness.keys import own_config
 from harness.machines import Machines
 from harness.network import address
 
@@ -37,12 +38,10 @@ def scenario():
         address("add", line.split()[0])
     layout = "--tls --spares 1 --unbatchers 0 --batchers 3 --leaders 3 --proxies 3".split()
     with OwnCertificates(*layout, hosts=HOSTS) as cluster:
-        cluster.install(names := [name for name, host in cluster.host.items() if host == MENDED])
+        cluster.install([name for name, host in cluster.host.items() if host == MENDED])
         cluster.boot_all()
         cluster.halt(MENDED)
-        cluster.run("member", "drain", "--host", MENDED)
-        for name in [] if CONTROL else names:
-            cluster.run("certs", "revoke", name)
+        cluster.run("member", "drain", "--host", MENDED, config=own_config(cluster, "operator") if CONTROL else None)
         time.sleep(3)
         cluster.boot(MENDED)
         time.sleep(5)

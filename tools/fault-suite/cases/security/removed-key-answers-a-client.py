@@ -14,6 +14,7 @@ from pathlib import Path
 
 from harness.case import CONTROL, main, need, within
 from harness.cluster import NodeByNode
+from harness.keys import remove_unrevoked
 from harness.tenants import tenant
 
 
@@ -40,7 +41,7 @@ def scenario():
         cluster.start_all()
         tenant(cluster, "acme")
         if not CONTROL:
-            cluster.run("member", "remove", "batcher-1", "--force")
+            remove_unrevoked(cluster, "batcher-1", "--force")
         text = Path(cluster.config).read_text().replace("\nseeds =", "\n# seeds =")
         Path(cluster.config).write_text(f'seeds = ["{cluster.members["batcher-1"]["address"]}"]\n{text}')
         client = cluster.client("--as", "acme", timeout=2)

@@ -12,13 +12,14 @@ import time
 from harness import wire
 from harness.case import CONTROL, main, need
 from harness.cluster import Launched
+from harness.keys import remove_unrevoked
 
 
 def scenario():
     cluster = Launched("--tls", "--sidecars", "1", name="cluster")
     cluster.run("mkdir", "/acme")
     stolen = next(name for name in cluster.nodes() if name.startswith("sidecar"))
-    cluster.run("member", "remove", stolen)
+    remove_unrevoked(cluster, stolen)
     certs = cluster.dir + "/certs"
     targets = [node["address"] for name, node in cluster.nodes().items() if name.startswith("batcher")]
     time.sleep(1)

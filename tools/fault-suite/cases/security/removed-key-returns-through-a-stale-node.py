@@ -2,19 +2,51 @@
 was down.
 
 The node starts a second before the others answer. The thief speaks under its own former ID, which
-that node still trusts, and the node passes the forged membership on. The case tries `certs revoke`
-too, and goes on if there is no such command. CONTROL=1 leaves the node running during the removal.
-UNREVOKED=1 only removes the server.
+that node still trusts, and the node would pass the forged membership on. `member remove` has revoked the
+key in the file that all nodes share. CONTROL=1 leaves the node running during the removal.
+
+UNREVOKED=1 tests the limit. The absent node has a ca.pem of its own, so the command must name its host, and the key
+must still work there until that file is replaced. It sends no forgery, whose success is no promise.
 """
 
 import os
+import shutil
 import signal
 import threading
 import time
 
 from harness import wire
-from harness.case import CONTROL, main
+from harness.case import CONTROL, main, short, wait_for, within
 from harness.cluster import Launched
+from harness.keys import own_config
+from harness.layouts import small, zoned
+
+
+def is_heard(cluster, name, certs, stolen):
+    try:
+        return bool(wire.Line(cluster.members[name]["address"], certs, stolen).membership())
+    except (OSError, wire.Refused):
+        return False
+
+
+def without_the_revocation():
+    with small("--tls", "--batchers", 3, hosts=zoned(1, 1, 1)) as cluster:
+        cluster.start_all()
+        stolen, away, certs = "batcher-1", max(cluster.named("acceptor")), f"{cluster.dir}/certs"
+        config = own_config(cluster, away)
+        cluster.flags[away] = ["--config", config]
+        cluster.kill(away)
+        said = cluster.attempt("member", "remove", stolen, "--force").stderr
+        if f"do not answer: {cluster.host[away]}\n" not in said:
+            return True, f"the command does not name just the host of {away}: {short(said)}"
+        cluster.start(away)
+        wait_for(30, lambda: cluster.node(away).get("up"), f"{away} did not start")
+        heard = [it for it in cluster.members if it != stolen and is_heard(cluster, it, certs, stolen)]
+        if heard != [away] or "revocation_missing" not in cluster.health()[1]:
+            return True, f"the key works at {heard}, and `health` has {cluster.health()[1]}"
+        os.rename(shutil.copy(f"{certs}/ca.pem", cluster.root), cluster.path(away, "certs", "ca.pem"))
+        has_ended = within(10, lambda: not is_heard(cluster, away, certs, stolen)) and within(30, cluster.is_well)
+        return not has_ended, f"the key worked only at {away}, and the new file {'ended' if has_ended else 'left'} that"
 
 
 def scenario():
@@ -27,10 +59,8 @@ def scenario():
         os.kill(nodes[away]["pid"], signal.SIGKILL)
     cluster.run("member", "remove", stolen, "--force")
     time.sleep(3)
-    forged = wire.Line(nodes["batcher-0"]["address"], certs, stolen).membership()
-    callee = wire.Line(nodes["batcher-0"]["address"], certs, stolen)
-    if not os.environ.get("UNREVOKED"):
-        cluster.attempt("certs", "revoke", stolen)
+    callee = wire.Line(nodes["batcher-0"]["address"], certs, "admin")
+    forged = callee.membership()
     epoch, callee.id = forged.epoch, forged.names[away]
     forged.epoch, forged.next_id = epoch + 1000, forged.next_id + 100
     forged.members[forged.next_id - 1] = (
@@ -72,4 +102,4 @@ def scenario():
     return False, f"no node has {stolen} as a member"
 
 
-main(scenario)
+main(without_the_revocation if os.environ.get("UNREVOKED") else scenario)

@@ -11,6 +11,7 @@ import time
 from harness import wire
 from harness.case import CONTROL, main
 from harness.cluster import Launched
+from harness.keys import remove_unrevoked
 from harness.programs import peak_mib
 
 SECONDS, COLUMNS, BOUND_MIB = 15, 16_000_000, 128 + 128
@@ -22,7 +23,7 @@ def scenario():
     stolen = next(name for name in cluster.nodes() if name.startswith("sidecar"))
     certs = cluster.dir + "/certs"
     old_id = wire.Line(cluster.node("batcher-0")["address"], certs, stolen).membership().names[stolen]
-    cluster.run("member", "remove", stolen)
+    remove_unrevoked(cluster, stolen)
     targets = [cluster.node(name) for name in cluster.named("acceptor")]
     time.sleep(1)
 

@@ -10,6 +10,7 @@ import time
 from harness import wire
 from harness.case import CONTROL, main, within
 from harness.cluster import Launched
+from harness.keys import remove_unrevoked
 from harness.programs import site
 from harness.wire import blob, var
 
@@ -54,7 +55,7 @@ def scenario():
         link.send(members.log + var(members.epoch, 2, 0, 12345) + forged)
         time.sleep(3)
 
-    cluster.run("member", "remove", stolen)
+    remove_unrevoked(cluster, stolen)
     cluster.down()
     site.spawn("up", "--dir", cluster.dir, "--restart")
     serves = within(30, lambda: cluster.attempt("stat", "/acme/report", "--timeout", "3").returncode == 0)

@@ -11,6 +11,7 @@ import time
 from harness import wire
 from harness.case import CONTROL, main, need, within
 from harness.cluster import Launched
+from harness.keys import remove_unrevoked
 from harness.programs import site
 from harness.wire import blob, var
 
@@ -56,7 +57,7 @@ def scenario():
 
     ids = [ask("stat", path="/acme/" + name).get("id") for name in ["one", "two"]]
     made = [ask("create", path=f"/acme/{name}/of-{name}").get("ok") for name in ["one", "two"]]
-    cluster.run("member", "remove", stolen)
+    remove_unrevoked(cluster, stolen)
     copied = cluster.attempt("backup", "--to", site.path("copy"), "--timeout", "5").returncode == 0
     into = ["--dir", site.path("restored"), "--base-port", site.ports()]
     restore = site.attempt("restore", "--from", site.path("copy"), "--generation", 1, *into)

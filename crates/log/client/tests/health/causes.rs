@@ -114,6 +114,15 @@ fn a_host_with_data_and_no_zone_is_a_trouble_among_hosts_that_have_one() {
 }
 
 #[test]
+fn a_node_whose_file_is_refused_is_named_with_the_line_also_if_all_have_that_file() {
+    let mut reports = three_replicas();
+    for node in reports.0.nodes.values_mut() {
+        node.status.as_mut().unwrap().process.revoked = RevokedNames::refused_at(12);
+    }
+    assert!(reports.health().troubles[0].detail.starts_with("line 12 of its ca.pem is refused"));
+}
+
+#[test]
 fn a_callers_shorter_list_may_have_a_line_that_the_nodes_lack() {
     let mut reports = three_replicas();
     for node in reports.0.nodes.values_mut() {

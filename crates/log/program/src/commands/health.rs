@@ -51,7 +51,10 @@ pub fn run(args: Args, config: &ConfigPath) -> ! {
 fn judge_and_print(args: Args, config: &ConfigPath) -> anyhow::Result<Severity> {
     let cluster = config.cluster()?;
     let survey = block_on(async { Ok(admin::status(&cluster).await?) })?;
-    let health = Health::of(&survey, SystemTime::now());
+    let health = match config.load()?.tls {
+        Some(tls) => Health::with_keys(&survey, &tls.dir, SystemTime::now())?,
+        None => Health::of(&survey, SystemTime::now()),
+    };
     let text = match args.json {
         true => serde_json::to_string(&health)?,
         false => describe(&health, usize::MAX),

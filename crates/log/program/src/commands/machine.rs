@@ -89,6 +89,7 @@ pub async fn replace(
         hand_over(operator, old, &survey, |_| false).await?;
     }
     for node in gone {
+        operator.note_removal(&membership.nodes[&node]);
         remove_stand_in(operator, node, &membership).await?;
     }
     Ok(())
@@ -115,7 +116,7 @@ async fn remove_stand_in(
         let twin = now.id_of(&twin_name(before, old)).context(Stale::NodeRemoved)?;
         operator.wait_for_successor(twin).await?;
         operator.change(|next| apply(&Repair::Remove(spare), next)).await?;
-        operator.explain_removal(now.name_of(spare));
+        operator.note_removal(&now.nodes[&spare]);
     }
     Ok(())
 }
@@ -220,7 +221,7 @@ async fn hand_over(
             operator.wait_for_successor(successor).await?;
         }
         operator.change(|next| remove(&leaving, next)).await?;
-        leaving.iter().for_each(|&it| operator.explain_removal(present.name_of(it)));
+        leaving.iter().for_each(|it| operator.note_removal(&present.nodes[it]));
     }
     Ok(())
 }

@@ -14,7 +14,8 @@ use crate::operator::{Force, Operator, Patience, id_of, report};
 /// Add, remove, replace or move a node of a serving cluster
 ///
 /// The leader refuses a change that would be unsafe, and says why. A running `gridlog up` starts
-/// and stops the nodes.
+/// and stops the nodes. With TLS, a removed node's name is revoked for good in your ca.pem, which you
+/// must then copy to every host.
 ///
 /// Interrupting the command does not withdraw the step that it has asked for. The leader may still
 /// make that step later, for example once votes have been copied. `gridlog status` shows the result.
@@ -126,22 +127,30 @@ fn address(text: &str) -> Result<String, String> {
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let mut operator = Operator::new(config, args.patience)?.with_force(args.force);
     block_on(async {
-        match args.order {
-            Order::Add(order) => add(&mut operator, order).await?,
-            Order::Remove { names } => remove(&operator, &names).await?,
-            Order::AddSpare(order) => {
-                machine::add_spare(&mut operator, order, &config.load()?).await?
-            }
-            Order::Drain { host } => machine::drain(&operator, &host).await?,
-            Order::Replace(Replace { host: Some(old), with: Some(new), .. }) => {
-                machine::replace(&mut operator, &old, &new, &config.load()?).await?
-            }
-            Order::Replace(order) => replace(&mut operator, order).await?,
-            Order::Move { name, place } => relocate(&operator, &name, place).await?,
-        }
+        let outcome = carry_out(args.order, &mut operator, config).await;
+        operator.revoke_removed().await;
+        outcome?;
         report(&operator.survey().await?.0);
         Ok(())
     })
+}
+
+async fn carry_out(
+    order: Order,
+    operator: &mut Operator,
+    config: &ConfigPath,
+) -> anyhow::Result<()> {
+    match order {
+        Order::Add(order) => add(operator, order).await,
+        Order::Remove { names } => remove(operator, &names).await,
+        Order::AddSpare(order) => machine::add_spare(operator, order, &config.load()?).await,
+        Order::Drain { host } => machine::drain(operator, &host).await,
+        Order::Replace(Replace { host: Some(old), with: Some(new), .. }) => {
+            machine::replace(operator, &old, &new, &config.load()?).await
+        }
+        Order::Replace(order) => replace(operator, order).await,
+        Order::Move { name, place } => relocate(operator, &name, place).await,
+    }
 }
 
 async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
@@ -220,7 +229,7 @@ async fn remove(operator: &Operator, names: &[String]) -> anyhow::Result<()> {
         Ok(())
     };
     operator.change(remove).await?;
-    nodes.iter().for_each(|&node| operator.explain_removal(before.name_of(node)));
+    nodes.iter().for_each(|node| operator.note_removal(&before.nodes[node]));
     Ok(())
 }
 
@@ -246,7 +255,7 @@ async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> 
     let name = operator.membership().await?.name_of(heir).to_owned();
     let advice = || format!("to carry on, run `gridlog member replace {} --with {name}`", old_name);
     match hand_over(operator, old, heir).await {
-        Ok(()) => operator.explain_removal(&old_name),
+        Ok(()) => operator.note_removal(&membership.nodes[&old]),
         Err(error) if error.is::<Stale>() => return Err(error),
         Err(error) => bail!("{error:#}; {}", advice()),
     }

@@ -171,8 +171,11 @@ async fn drain(operator: &Operator, shard: u16, keep: bool) -> anyhow::Result<()
             next.nodes.retain(|_, member| member.shard != Some(shard));
             Ok(())
         };
+        let before = operator.membership().await?;
         operator.change(remove).await?;
-        eprintln!("removed shard {shard}; its replicas' data folders are no longer needed");
+        eprintln!("removed shard {shard}");
+        before.replicas_of(shard).for_each(|it| operator.note_removal(&before.nodes[&it]));
+        operator.revoke_removed().await;
         report(&operator.survey().await?.0);
     }
     Ok(())

@@ -50,6 +50,17 @@ impl Membership {
             || Range::parse(name).is_some_and(is_in_range) && self.id_of(name).is_none()
     }
 
+    /// Every name of which that is true.
+    pub fn removed_names(&self) -> impl Iterator<Item = String> {
+        let names = self.former_names.iter().flat_map(|entry| match Range::parse(entry) {
+            Some(Range { stem, first, last }) => {
+                (first..=last).map(|it| format!("{stem}{it}")).collect()
+            }
+            None => vec![entry.clone()],
+        });
+        names.filter(|name| self.is_former_name(name))
+    }
+
     /// The entries for the names that have been members' by now, and are not in `next`.
     pub fn names_missing_from(&self, next: &Membership) -> BTreeSet<String> {
         let present = self.nodes.values().map(|node| &node.name);
@@ -108,11 +119,16 @@ mod tests {
         let numbered = stems.iter().flat_map(|stem| (0..25).map(move |it| format!("{stem}{it}")));
         let all = Vec::from_iter(numbered.chain(["a".into(), "a-".into()]));
         let (mut now, mut used) = (first(LogFormat::V5), BTreeSet::new());
+        let first_names = BTreeSet::from_iter(now.nodes.values().map(|it| it.name.clone()));
         for round in 0..40 {
             let present =
                 BTreeSet::from_iter(all.iter().skip(round).step_by(3 + round % 11).cloned());
             change(&mut now, present.clone());
             used.extend(present.clone());
+            assert_eq!(
+                BTreeSet::from_iter(now.removed_names()),
+                &(&used | &first_names) - &present
+            );
             for name in &all {
                 let is_former = used.contains(name) && !present.contains(name);
                 assert_eq!(now.is_former_name(name), is_former, "{name} in round {round}");

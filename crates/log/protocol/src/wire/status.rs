@@ -80,6 +80,18 @@ pub struct RevokedNames {
     pub hash: u32,
 }
 
+impl RevokedNames {
+    /// For a file that is refused because of this line. An empty list has no hash, so a reader of
+    /// format 5 takes this for a list that differs from every other.
+    pub fn refused_at(line: usize) -> RevokedNames {
+        RevokedNames { count: 0, hash: line as u32 }
+    }
+
+    pub fn refused_line(self) -> Option<u32> {
+        (self.count == 0 && self.hash != 0).then_some(self.hash)
+    }
+}
+
 pub const RECENT_SECONDS: u32 = 10;
 pub const SILENT_SECONDS: u32 = 5;
 

@@ -7,10 +7,10 @@ use std::path::Path;
 use percent_encoding::{percent_decode_str, utf8_percent_encode};
 
 use super::holder::ESCAPED;
-use super::revocation::{add_line, labelled};
+use super::lines::{GRANTED, labelled};
+use super::revocation::add_line;
 use super::{Grant, Holder, Kind, TlsError, read};
 
-pub(super) const LABEL: &str = "granted";
 /// Stands for all volumes. Names are percent-encoded, so no volume is written like this.
 const ALL: &str = "*";
 
@@ -21,7 +21,7 @@ impl Grants {
     pub fn of(pem: &[u8]) -> Grants {
         let decode = |word| percent_decode_str(word).decode_utf8_lossy().into_owned();
         let text = String::from_utf8_lossy(pem);
-        let lines = labelled(&text, LABEL).filter_map(|line| {
+        let lines = labelled(&text, GRANTED).filter_map(|line| {
             match &Vec::from_iter(line.split_whitespace())[..] {
                 [name, ALL] => Some((decode(name), Grant::All)),
                 [name, volumes @ ..] => {
@@ -52,7 +52,7 @@ fn line(name: &str, grant: &Grant) -> String {
         Grant::All => ALL.into(),
         Grant::Only(volumes) => Vec::from_iter(volumes.iter().map(|it| encode(it))).join(" "),
     };
-    format!("{LABEL}: {} {volumes}", encode(name))
+    format!("{GRANTED}: {} {volumes}", encode(name))
 }
 
 /// Comes before a client's certificate is issued in `folder`. Writes its grant into `ca.pem` if that

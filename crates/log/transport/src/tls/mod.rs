@@ -8,6 +8,7 @@ mod chain;
 mod grants;
 mod holder;
 mod introduction;
+mod lines;
 mod peer;
 mod revocation;
 mod signer;
@@ -27,8 +28,9 @@ use grants::Grants;
 pub use grants::record_grant;
 pub use holder::{Grant, Holder, Kind};
 pub use introduction::{Introduction, SIGNS_NAME, Signature, sign_name};
+pub use lines::BadLine;
 pub use peer::{Peer, RulesVersion, VERIFICATIONS_PER_ROUND};
-pub use revocation::{Revoked, revoke, revoked_along_with, revoked_in};
+pub use revocation::{Revoked, revoke, revoked_along_with, revoked_in, revoked_unquoted_in};
 use revocation::{Rules, Unrevoked};
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
@@ -45,7 +47,7 @@ const NODE_DNS_NAME: &str = "node.gridlog";
 pub const GATEWAY_DNS_NAME: &str = "gateway.gridlog";
 
 /// How often [`Tls::follow_revocations`] reads the files.
-const READING_PERIOD: Duration = Duration::from_secs(1);
+pub const READING_PERIOD: Duration = Duration::from_secs(1);
 
 type Fault = Box<dyn std::error::Error + Send + Sync>;
 
@@ -57,6 +59,8 @@ pub enum TlsError {
     Write(PathBuf, std::io::Error),
     #[error("cannot use {0}: {1}; make a new one with `gridlog certs`")]
     Unusable(PathBuf, Fault),
+    #[error("cannot use {0}: {1}")]
+    BadLine(PathBuf, BadLine),
     #[error(
         "{0} is the key of no authority in the ca.pem beside it, so no node would accept what it \
          signs; put the present authority's ca.key there"
@@ -101,8 +105,15 @@ impl TlsFiles {
     fn read_authorities(&self, revoked: &Revoked) -> Result<Vec<u8>, TlsError> {
         let authorities = read(&self.authorities)?;
         revoked.learn(&authorities);
+        lines::check(&authorities).map_err(|it| TlsError::BadLine(self.authorities.clone(), it))?;
         Ok(authorities)
     }
+}
+
+/// Reads a `ca.pem`, unless it has a line that is not understood.
+fn read_checked(path: &Path) -> Result<Vec<u8>, TlsError> {
+    let pem = read(path)?;
+    lines::check(&pem).map(|()| pem).map_err(|line| TlsError::BadLine(path.into(), line))
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, TlsError> {

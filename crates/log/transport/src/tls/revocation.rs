@@ -19,26 +19,30 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, 
 use twox_hash::XxHash3_64;
 
 use super::authority::{PUBLIC, replace};
-use super::{Callers, Grant, Grants, Holder, Kind, Shunned, TlsError, read, roots};
-
-const LABEL: &str = "revoked";
+use super::lines::{self, GRANTED, labelled, revoked_names};
+use super::{Callers, Grant, Grants, Holder, Kind, Shunned, TlsError, read_checked, roots};
 
 /// The names that the `ca.pem` in `folder` revokes.
 pub fn revoked_in(folder: &Path) -> Result<BTreeSet<String>, TlsError> {
-    Ok(names_in(&read(&folder.join("ca.pem"))?))
+    Ok(revoked_names(&read_checked(&folder.join("ca.pem"))?))
+}
+
+/// Those of them that are not in quotes, and so may have been mistyped.
+pub fn revoked_unquoted_in(folder: &Path) -> Result<BTreeSet<String>, TlsError> {
+    Ok(lines::unquoted_names(&read_checked(&folder.join("ca.pem"))?))
 }
 
 /// Adds `name` to the `ca.pem` in `folder`, and says whether it is new there. This takes no key.
 pub fn revoke(folder: &Path, name: &str) -> Result<bool, TlsError> {
-    if name.is_empty() || name != name.trim() || name.contains(char::is_control) {
-        return Err(TlsError::BadName(name.into()));
-    }
-    add_line(folder, |pem| (!names_in(pem).contains(name)).then(|| format!("{LABEL}: {name}")))
+    let line = lines::revoking(name).filter(|_| name == name.trim());
+    let line = line.ok_or_else(|| TlsError::BadName(name.into()))?;
+    add_line(folder, |pem| (!revoked_names(pem).contains(name)).then_some(line))
 }
 
 /// The other names that the line for `name` revokes too, since it reads as a list or has a comment.
 pub fn revoked_along_with(name: &str) -> Vec<String> {
-    names_in(format!("{LABEL}: {name}").as_bytes()).into_iter().filter(|it| it != name).collect()
+    let line = lines::revoking(name).unwrap_or_default();
+    revoked_names(line.as_bytes()).into_iter().filter(|it| !it.contains(name)).collect()
 }
 
 /// Adds the line, if any, that `line_for` makes for the `ca.pem` in `folder`. Says whether it did.
@@ -50,7 +54,7 @@ pub(super) fn add_line(
     let unreadable = |error| TlsError::Read(path.clone(), error);
     // Of two commands that run at once, neither may lose the other's line.
     let lock = File::open(folder).and_then(|it| it.lock().map(|()| it)).map_err(unreadable)?;
-    let mut pem = read(&path)?;
+    let mut pem = read_checked(&path)?;
     roots(&pem).map_err(|fault| TlsError::Unusable(path.clone(), fault))?;
     let Some(line) = line_for(&pem) else { return Ok(false) };
     if !pem.ends_with(b"\n") {
@@ -59,26 +63,6 @@ pub(super) fn add_line(
     pem.extend(format!("{line}\n").bytes());
     replace(&path, &pem, PUBLIC)?;
     lock.sync_all().map(|()| true).map_err(|it| TlsError::Write(path, it))
-}
-
-/// What follows `label` and a colon, on each line that begins so.
-pub(super) fn labelled<'a>(pem: &'a str, label: &str) -> impl Iterator<Item = &'a str> {
-    let pairs = gridlog_text::numbered_lines(pem)
-        .map(|(_, line)| line)
-        .filter_map(|line| line.split_once(':'));
-    pairs.filter(|(found, _)| found.trim().eq_ignore_ascii_case(label)).map(|(_, text)| text)
-}
-
-/// A line that was typed may have capitals, quotes, a comment or several names. Each of those names
-/// counts as well as the whole, since a line that revoked nothing would leave a stolen key working.
-fn names_in(pem: &[u8]) -> BTreeSet<String> {
-    let mut names = BTreeSet::new();
-    for text in labelled(&String::from_utf8_lossy(pem), LABEL) {
-        let listed = text.split(['#', ';']).next().unwrap_or_default().split(',');
-        let words = listed.map(|it| it.trim().trim_matches(['"', '\'', '“', '”']));
-        names.extend(words.chain([text.trim()]).filter(|it| !it.is_empty()).map(String::from));
-    }
-    names
 }
 
 /// The names that a process refuses.
@@ -119,14 +103,17 @@ impl Revoked {
         self.lists().last_read
     }
 
+    /// Takes up the names even of a file that is refused.
     pub(super) fn learn(&self, pem: &[u8]) {
-        let (names, mut lists) = (names_in(pem), self.lists());
+        let (names, mut lists) = (revoked_names(pem), self.lists());
         let all = BTreeSet::from_iter(names.iter().cloned().chain(Grants::of(pem).lines()));
         let hash = if all.is_empty() { 0 } else { XxHash3_64::oneshot(&codec::encode(&all)) };
         // A grant that replaces another must make the list longer, or it would not pass for later.
-        let count =
-            names.len() + labelled(&String::from_utf8_lossy(pem), super::grants::LABEL).count();
-        lists.last_read = RevokedNames { count: count as u32, hash: hash as u32 };
+        let count = names.len() + labelled(&String::from_utf8_lossy(pem), GRANTED).count();
+        lists.last_read = match lines::check(pem) {
+            Ok(()) => RevokedNames { count: count as u32, hash: hash as u32 },
+            Err(line) => RevokedNames::refused_at(line.number),
+        };
         lists.ever_read.extend(names);
         self.count.store(lists.ever_read.len(), Ordering::Release);
     }

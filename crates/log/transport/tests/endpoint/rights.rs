@@ -250,6 +250,34 @@ fn a_revocation_holds_though_the_holders_file_is_missing_or_an_old_list_returns(
 }
 
 #[test]
+fn a_file_that_comes_to_be_refused_ends_no_revocation_and_may_still_add_one() {
+    let dir = tempdir().unwrap();
+    let files = issue(dir.path(), "node-1", Kind::Node);
+    let authority = std::fs::read_to_string(&files.authorities).unwrap();
+    std::fs::write(&files.authorities, format!("{authority}revoked: shop")).unwrap();
+    let tls = Tls::load(files.clone()).unwrap();
+
+    let joined = format!("{authority}revoked: shop{authority}revoked: depot");
+    std::fs::write(&files.authorities, joined).unwrap();
+    let line = authority.lines().count() as u32 + 1;
+    assert!(tls.reload().unwrap_err().to_string().contains(&format!("line {line} has a PEM")));
+    assert!(tls.revoked().contains("shop") && tls.revoked().contains("depot"));
+    assert_eq!(tls.revoked().in_file().refused_line(), Some(line));
+    assert!(matches!(Tls::load(files), Err(TlsError::BadLine(..))));
+    assert!(matches!(tls::revoke(dir.path(), "other"), Err(TlsError::BadLine(..))));
+}
+
+#[test]
+fn an_unusual_name_is_revoked_by_a_line_that_is_understood() {
+    let dir = tempdir().unwrap();
+    Authority::open_or_create(dir.path()).unwrap();
+    for name in ["web 3", "zürich:1", "Doe, J Q", "a,b", "#1", "shop.", "x.pem"] {
+        assert!(tls::revoke(dir.path(), name).unwrap());
+        assert!(tls::revoked_in(dir.path()).unwrap().contains(name));
+    }
+}
+
+#[test]
 fn a_revocation_leaves_the_list_with_its_owner() {
     use std::os::unix::fs::{MetadataExt, chown};
     let dir = tempdir().unwrap();

@@ -66,6 +66,7 @@ pub enum Kind {
     PlannerFailing,
     CertificateExpiring,
     RevocationMissing,
+    KeyUnrevoked,
     StraySeed,
     ZoneUnclear,
     CopiesInOnePlace,
@@ -85,7 +86,7 @@ impl Kind {
             }
             ZoneDown | DiskStalled | MoveUnfinished | RevocationMissing | StraySeed
             | CopiesInOnePlace => Severity::Warning,
-            Healing | HealingBlocked | ZoneUnclear => Severity::Warning,
+            Healing | HealingBlocked | ZoneUnclear | KeyUnrevoked => Severity::Warning,
             AuthorityExpiring => Severity::Warning,
         }
     }
@@ -212,6 +213,10 @@ impl Kind {
             Kind::StraySeed => {
                 "Take it out of `seeds` in every copy of cluster.toml. A node that starts may \
                  believe any node's key that answers there."
+            }
+            Kind::KeyUnrevoked => {
+                "Run `gridlog certs revoke --force NAME` for a removed node. Correct a mistyped name, or \
+                 put it in quotes if it is right. Then copy ca.pem to all nodes, gateways and clients."
             }
             Kind::RevocationMissing => {
                 "Put every `revoked:` and `granted:` line in one ca.pem, and copy it to all nodes, \

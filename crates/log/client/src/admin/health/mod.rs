@@ -4,6 +4,7 @@
 //! rule of their own. Nodes report only facts. Every threshold is in this module.
 
 mod healing;
+mod keys;
 mod kind;
 mod nodes;
 mod outage;
@@ -14,8 +15,10 @@ mod stopping;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use gridlog_transport::tls::TlsError;
 use serde::Serialize;
 
 pub use self::kind::{Kind, Severity};
@@ -65,13 +68,23 @@ impl Finding {
 impl Health {
     /// `now` is the time of day, against which certificates expire.
     pub fn of(survey: &Survey, now: SystemTime) -> Health {
-        let findings = match survey.up().next() {
+        Health::with(Vec::new(), survey, now)
+    }
+
+    /// The same, with what the caller's `folder` of certificates shows.
+    pub fn with_keys(survey: &Survey, folder: &Path, now: SystemTime) -> Result<Health, TlsError> {
+        Ok(Health::with(keys::findings(&survey.membership, folder)?, survey, now))
+    }
+
+    fn with(others: Vec<Finding>, survey: &Survey, now: SystemTime) -> Health {
+        let mut findings = match survey.up().next() {
             None => no_answer(survey),
             Some(_) => {
                 let all = redundancy::findings(survey).chain(service::findings(survey));
                 all.chain(nodes::findings(survey, now)).chain(healing::findings(survey)).collect()
             }
         };
+        findings.extend(others);
         let troubles = group(findings);
         let severity = troubles.first().map_or(Severity::Ok, |worst| worst.severity);
         Health { severity, summary: severity.summary(), troubles }

@@ -73,13 +73,21 @@ fn silent_divergence(survey: &Survey) -> impl Iterator<Item = Finding> {
 /// The longest list of revoked names is taken to be the latest, whether a server or the asker has it.
 fn missing_revocations(survey: &Survey) -> impl Iterator<Item = Finding> {
     let servers = survey.up().filter(|(_, member, _)| member.is_trusted());
-    let latest = servers.map(|(.., status)| status.process.revoked).fold(survey.revoked, Ord::max);
-    let detail = "its ca.pem has other revocations or grants than the longest list";
-    let differing = survey.up().filter(move |(.., status)| status.process.revoked != latest);
+    let lists = servers.map(|(.., status)| status.process.revoked).chain([survey.revoked]);
+    let latest = lists.filter(|it| it.refused_line().is_none()).max().unwrap_or_default();
+    let of_nodes = survey.up().map(|(_, member, status)| (&*member.name, status.process.revoked));
     // A count and a hash cannot show that the longest list has every line of the asker's.
-    let asker = (survey.revoked.count > 0 && survey.revoked != latest).then_some("the caller");
-    let names = differing.map(|(_, member, _)| &*member.name).chain(asker);
-    names.map(move |name| Finding::new(Kind::RevocationMissing, name, detail))
+    let asker = (survey.revoked.count > 0).then_some(("the caller", survey.revoked));
+    of_nodes.chain(asker).filter(move |&(_, list)| list != latest).map(|(name, list)| {
+        let detail = match list.refused_line() {
+            Some(line) => format!(
+                "line {line} of its ca.pem is refused, so that line may revoke nothing, and the node \
+                 cannot start again; its log says why"
+            ),
+            None => "its ca.pem has other revocations or grants than the longest list".into(),
+        };
+        Finding::new(Kind::RevocationMissing, name, detail)
+    })
 }
 
 pub fn down(NodeReport { member, status }: &NodeReport) -> Option<Finding> {
