@@ -8,7 +8,7 @@ use gridlog_cluster::{Config, Ports};
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{Process, Shell, Watched, eventually};
+use crate::harness::{Shell, Watched, eventually};
 
 /// Makes `change` while a client writes and reads. No request may fail, and no write may be lost.
 fn while_serving(shell: &Shell, change: impl FnOnce() + Send) -> u64 {
@@ -265,9 +265,7 @@ fn an_acceptor_that_the_quorum_cannot_spare_is_not_moved() {
     shell.run("mkdir /v --timeout 60");
     let away = order("acceptor-0-0").replace("127.0.0.1", "0.0.0.0");
     shell.fail(&away, "acceptor-0-0 does not answer whether 0.0.0.0 is an address of its machine");
-    // The launcher leaves it down, so the command goes on waiting after the change.
-    let _moving = Process(shell.command(&order("acceptor-0-0")).spawn().unwrap());
-    eventually("it has moved", || shell.node("acceptor-0-0")["address"] == address);
+    shell.run(&order("acceptor-0-0"));
 }
 
 #[test]

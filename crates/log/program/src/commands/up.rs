@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::process::ExitStatus;
@@ -91,7 +91,8 @@ pub fn run(mut args: Args, caller: &ConfigPath, machines: &Machines) -> anyhow::
             _ = say!("ready: {nodes} nodes; use them with --config {}", config.display());
         };
         let dead = failed.into_iter().filter(|_| args.restart).map(|it| (it, Instant::now()));
-        let mut keeper = Keeper { local, restart: args.restart, dead: dead.collect() };
+        let mut keeper =
+            Keeper { local, restart: args.restart, dead: dead.collect(), moved: BTreeSet::new() };
         tokio::select! {
             () = &mut interrupted => {}
             _ = async { tokio::join!(announce, keeper.watch(&cluster)) } => {}
@@ -173,6 +174,8 @@ struct Keeper {
     restart: bool,
     /// When each node that is to be restarted died.
     dead: BTreeMap<String, Instant>,
+    /// The nodes that have been moved. One that was down meanwhile exits once, when it learns of that.
+    moved: BTreeSet<String>,
 }
 
 impl Keeper {
@@ -198,6 +201,9 @@ impl Keeper {
         let before = self.local.membership().clone();
         match self.local.follow(membership) {
             Ok(changes) => {
+                self.moved.extend(
+                    changes.started.iter().filter(|it| changes.stopped.contains(it)).cloned(),
+                );
                 changes
                     .stopped
                     .iter()
@@ -226,7 +232,7 @@ impl Keeper {
             return;
         }
         remark!("{name} died ({status}); its log is {}", self.local.log_path(&name).display());
-        if self.restart {
+        if self.restart || status.code().is_some() && self.moved.remove(&name) {
             self.dead.insert(name, Instant::now());
         } else {
             let (config, data) = (self.local.config_path(), self.local.data_dir(&name));
