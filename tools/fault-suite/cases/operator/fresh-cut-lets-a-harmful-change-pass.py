@@ -34,7 +34,9 @@ def scenario():
             time.sleep(0.5)  # A sync that was under way still ends. A disk counts as hung only after 3 s.
         else:
             cut(cluster, failed, peers)
-        order = ["remove", last] if ROLE == "unbatcher" else ["move", last, "--address", "127.0.3.1:7400"]
+        # A seat may move only within its machine.
+        address = f"{cluster.host[last]}:7500" if ROLE == "acceptor" else "127.0.3.1:7400"
+        order = ["remove", last] if ROLE == "unbatcher" else ["move", last, "--address", address]
         change = cluster.attempt("member", *order, "--timeout", 30)
         said = f"member {order[0]} exits {change.returncode}: {short(change.stderr)}"
         if not within(30, lambda: cluster.makes("create", "/v/f")):
