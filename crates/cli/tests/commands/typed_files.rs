@@ -47,12 +47,21 @@ fn hosts_volumes_configurations_and_workloads_are_read_however_they_were_saved()
 fn revocations_are_read_as_the_go_and_python_clients_read_them() {
     let shell = Shell::new();
     let table = include_str!("../../../../clients/cases/revocations.json");
-    for (text, names) in serde_json::from_str::<BTreeMap<String, BTreeSet<String>>>(table).unwrap()
+    for (text, case) in serde_json::from_str::<BTreeMap<String, serde_json::Value>>(table).unwrap()
     {
+        let names = case["names"].as_array().into_iter().flatten();
+        let names = BTreeSet::from_iter(names.map(|it| it.as_str().unwrap().to_owned()));
+        let refusal = case["refusal"].as_str().and_then(|it| it.split_once(": "));
         let plain = [text.replace('\n', "\r").into_bytes(), text.clone().into_bytes()];
         for saved in as_windows_saves(&text).into_iter().chain(plain) {
             shell.write("ca.pem", saved);
-            assert_eq!(revoked_in(&shell.path("")).unwrap(), names, "{text:?}");
+            match (revoked_in(&shell.path("")).map_err(|it| it.to_string()), refusal) {
+                (Ok(found), None) => assert_eq!(found, names, "{text:?}"),
+                (Err(said), Some((line, words))) => {
+                    assert!(said.contains(&format!("{line} ")) && said.contains(words), "{said}")
+                }
+                (outcome, _) => panic!("{text:?} gave {outcome:?}"),
+            }
         }
     }
 }
@@ -178,10 +187,23 @@ fn a_listing_in_another_format_is_refused_and_an_odd_name_is_kept() {
 }
 
 #[test]
+fn a_placeholder_is_not_taken_for_a_zone() {
+    let shell = Shell::new();
+    for word in ["null", "None", "NULL", "nil", "-", "--", "N/A", "NaN", "undefined", "unknown"] {
+        shell.write("hosts", format!("db1 east\ndb2 {word}\ndb3 west\n"));
+        shell.fail("init --hosts hosts", &format!("line 2: {word:?} stands for a missing value"));
+    }
+    shell.write("hosts", "db1 na-1\ndb2 nullarbor\ndb3 0\n");
+    shell.run("init --hosts hosts");
+}
+
+#[test]
 fn a_mistyped_address_or_zone_changes_no_member() {
     let shell = Shell::with_cluster("--plain");
     shell.fail("member add proxy --no-wait --address root@localhost:1", "is not a host name");
     shell.fail("member move node-0 --zone east,west", "cannot name a zone");
+    shell.fail("member move node-0 --zone None", "stands for a missing value");
+    shell.fail("shard add --address localhost:1@null", "stands for a missing value");
     shell.fail("shard add --address localhost:1@east@west", "cannot name a zone");
     shell.run("member move node-0 --zone east --force");
     shell.fail("member move node-1 --zone East --force", "zone East is spelled east");

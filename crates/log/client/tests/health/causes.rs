@@ -108,7 +108,18 @@ fn a_host_with_data_and_no_zone_is_a_trouble_among_hosts_that_have_one() {
     let mut membership = Membership::clone(&three_zones().0.membership);
     let unlabelled = membership.id_of("replica-0-1").unwrap();
     membership.nodes.get_mut(&unlabelled).unwrap().zone.clear();
+    Reports::of(membership.clone()).expect(Severity::Warning, &["zone_unclear host replica-0-1"]);
+    membership.nodes.get_mut(&unlabelled).unwrap().zone = "null".into();
     Reports::of(membership).expect(Severity::Warning, &["zone_unclear host replica-0-1"]);
+}
+
+#[test]
+fn a_node_whose_file_is_refused_is_named_with_the_line_also_if_all_have_that_file() {
+    let mut reports = three_replicas();
+    for node in reports.0.nodes.values_mut() {
+        node.status.as_mut().unwrap().process.revoked = RevokedNames::refused_at(12);
+    }
+    assert!(reports.health().troubles[0].detail.starts_with("line 12 of its ca.pem is refused"));
 }
 
 #[test]

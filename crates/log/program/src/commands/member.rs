@@ -3,8 +3,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
-use gridlog_cluster::{Weakening, hosts, zone_of_host};
-use gridlog_log_client::admin::{self, Aliases};
+use gridlog_cluster::{hosts, zone_of_host};
+use gridlog_log_client::admin;
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId};
 
 use super::machine;
@@ -14,7 +14,8 @@ use crate::operator::{Force, Operator, Patience, id_of, report};
 /// Add, remove, replace or move a node of a serving cluster
 ///
 /// The leader refuses a change that would be unsafe, and says why. A running `gridlog up` starts
-/// and stops the nodes.
+/// and stops the nodes. With TLS, a removed node's name is revoked for good in your ca.pem, which you
+/// must then copy to every host.
 ///
 /// Interrupting the command does not withdraw the step that it has asked for. The leader may still
 /// make that step later, for example once votes have been copied. `gridlog status` shows the result.
@@ -52,6 +53,8 @@ enum Order {
         host: String,
     },
     /// Change a node's addresses or zone. It keeps its name and its disk
+    ///
+    /// A replica, or an acceptor with a seat, must stay on its machine. `member replace` puts it on another.
     Move {
         name: String,
         #[command(flatten)]
@@ -124,22 +127,30 @@ fn address(text: &str) -> Result<String, String> {
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let mut operator = Operator::new(config, args.patience)?.with_force(args.force);
     block_on(async {
-        match args.order {
-            Order::Add(order) => add(&mut operator, order).await?,
-            Order::Remove { names } => remove(&operator, &names).await?,
-            Order::AddSpare(order) => {
-                machine::add_spare(&mut operator, order, &config.load()?).await?
-            }
-            Order::Drain { host } => machine::drain(&operator, &host).await?,
-            Order::Replace(Replace { host: Some(old), with: Some(new), .. }) => {
-                machine::replace(&mut operator, &old, &new, &config.load()?).await?
-            }
-            Order::Replace(order) => replace(&mut operator, order).await?,
-            Order::Move { name, place } => relocate(&operator, &name, place).await?,
-        }
+        let outcome = carry_out(args.order, &mut operator, config).await;
+        operator.revoke_removed().await;
+        outcome?;
         report(&operator.survey().await?.0);
         Ok(())
     })
+}
+
+async fn carry_out(
+    order: Order,
+    operator: &mut Operator,
+    config: &ConfigPath,
+) -> anyhow::Result<()> {
+    match order {
+        Order::Add(order) => add(operator, order).await,
+        Order::Remove { names } => remove(operator, &names).await,
+        Order::AddSpare(order) => machine::add_spare(operator, order, &config.load()?).await,
+        Order::Drain { host } => machine::drain(operator, &host).await,
+        Order::Replace(Replace { host: Some(old), with: Some(new), .. }) => {
+            machine::replace(operator, &old, &new, &config.load()?).await
+        }
+        Order::Replace(order) => replace(operator, order).await,
+        Order::Move { name, place } => relocate(operator, &name, place).await,
+    }
 }
 
 async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
@@ -218,7 +229,7 @@ async fn remove(operator: &Operator, names: &[String]) -> anyhow::Result<()> {
         Ok(())
     };
     operator.change(remove).await?;
-    nodes.iter().for_each(|&node| operator.explain_removal(before.name_of(node)));
+    nodes.iter().for_each(|node| operator.note_removal(&before.nodes[node]));
     Ok(())
 }
 
@@ -244,7 +255,7 @@ async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> 
     let name = operator.membership().await?.name_of(heir).to_owned();
     let advice = || format!("to carry on, run `gridlog member replace {} --with {name}`", old_name);
     match hand_over(operator, old, heir).await {
-        Ok(()) => operator.explain_removal(&old_name),
+        Ok(()) => operator.note_removal(&membership.nodes[&old]),
         Err(error) if error.is::<Stale>() => return Err(error),
         Err(error) => bail!("{error:#}; {}", advice()),
     }
@@ -274,19 +285,28 @@ async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Resu
     ensure!(place.address.is_some() || place.zone.is_some(), "give a new --address or --zone");
     let present = operator.membership().await?;
     let node = id_of(&present, name)?;
+    let mut moved = present.nodes[&node].clone();
+    place.apply(&mut moved, &present)?;
+    let machine = match operator.is_forced() {
+        true => Ok(()),
+        false => check_same_machine(operator, node, moved.host(), &present).await,
+    };
     let relocate = |next: &mut Membership| {
         let mut member = next.nodes.get(&node).context(Stale::NodeRemoved)?.clone();
+        // The healer may have put a spare to use since the command began.
+        let holds_data = member.shard.is_some() || next.grid.column_of(node).is_some();
+        if let (true, Err(doubt)) = (holds_data && member.address != moved.address, &machine) {
+            bail!(
+                "{doubt}. A seat or a replica is not moved to another machine, which could turn out \
+                 to hold the other copies; use `gridlog member replace {name} --address {}`. If it is \
+                 the same machine, add --force",
+                moved.address
+            );
+        }
         place.apply(&mut member, next)?;
         next.nodes.insert(node, member);
         Ok(())
     };
-    let mut outcome = Membership::clone(&present);
-    relocate(&mut outcome)?;
-    let host = outcome.nodes[&node].host();
-    let is_new_host = present.machine_key(host) != present.machine_key(present.nodes[&node].host());
-    if is_new_host && !operator.is_forced() {
-        check_aliases(operator, node, &outcome).await?;
-    }
     let membership = operator.change(relocate).await?;
     let member = membership.nodes.get(&node).context(Stale::NodeRemoved)?;
     eprintln!("{name} is now at {}", member.address);
@@ -299,38 +319,23 @@ async fn relocate(operator: &Operator, name: &str, place: Place) -> anyhow::Resu
     Ok(())
 }
 
-/// Guards the `outcome` of a move with the other names of the node's new host, which the leader can
-/// learn only after the change.
-async fn check_aliases(
+async fn check_same_machine(
     operator: &Operator,
-    moved: NodeId,
-    outcome: &Membership,
+    node: NodeId,
+    host: &str,
+    present: &Membership,
 ) -> anyhow::Result<()> {
-    let stores = outcome.grid.acceptors().chain(outcome.with_role(Role::Replica));
-    let others = Vec::from_iter(stores.filter(|&it| it != moved));
-    let survey = operator.survey_awaiting(&others).await?;
-    let (present, host) = (&*survey.membership, outcome.nodes[&moved].host());
-    let Aliases { certain, possible } =
-        admin::aliases_of(&outcome.nodes[&moved], &operator.cluster, &survey).await;
-    let mut outcome = outcome.clone();
-    operator.check_redundancy(present, &outcome)?;
-    for known in certain {
-        outcome.join_hosts(known, host);
-        let checked = operator.check_redundancy(present, &outcome);
-        checked.with_context(|| format!("{host} is the same machine as {known}"))?;
+    let member = &present.nodes[&node];
+    if present.machine_key(host) == present.machine_key(member.host()) {
+        return Ok(());
     }
-    // A mere possibility must not hold up a repair, unless it could lose data.
-    for known in possible {
-        let mut outcome = outcome.clone();
-        outcome.join_hosts(known, host);
-        if let Some(risk @ Weakening::Concentration(_)) = Weakening::between(present, &outcome) {
-            bail!(
-                "{host} may be the same machine as {known}, since one of them cannot be looked up or \
-                 does not answer. If it is, {risk}. If it is not, add --force"
-            );
+    match admin::is_machine_of(node, host, &operator.cluster, present).await {
+        Ok(true) => Ok(()),
+        Ok(false) => bail!("{host} is not an address of the machine of {}", member.name),
+        Err(_) => {
+            bail!("{} does not answer whether {host} is an address of its machine", member.name)
         }
     }
-    Ok(())
 }
 
 impl Newcomer {
