@@ -34,7 +34,9 @@ pub use gridlog_protocol::membership::Domain;
 pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::{FIRST_EPHEMERAL_PORT, Ports};
-pub use process::{Process, exit_with_launcher, open_log, raise_file_limit, terminate};
+pub use process::{
+    Process, command_for, exit_with_launcher, open_log, raise_file_limit, terminate,
+};
 pub use purchase::Lot;
 pub use tolerance::{Concentration, Copies, Loss, Tolerance, bad_disks};
 pub use weakening::Weakening;

@@ -2,9 +2,10 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -16,6 +17,17 @@ const GRACE: Duration = Duration::from_secs(5);
 pub(crate) const POLL: Duration = Duration::from_millis(10);
 /// Tells a process that its standard input is a pipe from its launcher.
 pub(crate) const LIFELINE: &str = "GRIDLOG_LIFELINE";
+
+/// A command that runs `program`. If that was this process's own file, an upgrade may have deleted it,
+/// and the kernel's copy runs in its place.
+pub fn command_for(program: &Path) -> Command {
+    let is_own =
+        |own: PathBuf| own.as_os_str().as_bytes().starts_with(program.as_os_str().as_bytes());
+    let has_gone = !program.exists() && std::env::current_exe().is_ok_and(is_own);
+    let mut command = Command::new(if has_gone { Path::new("/proc/self/exe") } else { program });
+    command.arg0(program);
+    command
+}
 
 /// In a process that a [`LocalCluster`](crate::LocalCluster) started, arranges to exit when the
 /// launcher does, even if that is killed: the kernel then closes the pipe between them.

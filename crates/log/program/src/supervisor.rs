@@ -9,12 +9,11 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::process::Command;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::Duration;
 
-use gridlog_cluster::{Process, open_log, terminate};
+use gridlog_cluster::{Process, command_for, open_log, terminate};
 use gridlog_node::is_claimed;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -125,7 +124,7 @@ impl Supervisor {
             self.remark(format!("cannot open {}, so {name} logs here: {cause}", path.display()));
             io::stderr().as_fd().try_clone_to_owned().map(Into::into)
         })?;
-        let mut command = Command::new(&self.program);
+        let mut command = command_for(&self.program);
         command.args(["node", "--name", name, "--data"]).arg(self.data.join(name));
         command.args(&self.node_args);
         Process::spawn(command, log)

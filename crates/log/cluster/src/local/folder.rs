@@ -152,7 +152,7 @@ fn names_in(folder: &Path) -> Result<Vec<OsString>, LocalError> {
 }
 
 fn command(program: &Path, verb: &str, config: &Path, name: &str, data: &Path) -> Command {
-    let mut command = Command::new(program);
+    let mut command = crate::command_for(program);
     // The launcher's own lifeline, if it has one, is not theirs.
     command.env_remove(crate::process::LIFELINE);
     command.arg(verb).arg("--config").arg(config).args(["--name", name]).arg("--data").arg(data);

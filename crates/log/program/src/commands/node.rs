@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::net::IpAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::{env, io};
 
 use gridlog_cluster::Config;
@@ -109,9 +108,7 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
 /// Replaces the process with a new run of the same command. The operator's words on the disk were for
 /// one start only, and are left out.
 fn restart() -> io::Result<Infallible> {
-    // An upgrade may have replaced the program's file. The kernel still has the one that is running.
-    let on_disk = env::current_exe().ok().filter(|path| path.exists());
-    let mut command = Command::new(on_disk.unwrap_or_else(|| "/proc/self/exe".into()));
+    let mut command = gridlog_cluster::command_for(&env::current_exe()?);
     let words = ["--trust-disk", "--only-copy"];
     let mut args = env::args_os().filter(|arg| words.iter().all(|word| arg != word));
     command.arg0(args.next().unwrap_or_default()).args(args);
