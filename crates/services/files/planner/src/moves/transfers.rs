@@ -248,7 +248,11 @@ impl<W: Writer> Mover<'_, W> {
         }
         // The entry must be at the destination by the time that its contents are, for the merge.
         let contents = Span { directory: child, names: Names::ALL, owner: span.owner };
-        let mut steps = self.survey(span).await?;
+        let mut steps = self.survey(span.clone()).await?;
+        if matches!(steps.last(), Some(Step::Open(_))) {
+            // The entry itself has more data than a transfer should carry.
+            steps = alone(&span);
+        }
         match steps.pop() {
             Some(Step::Transfer(first, survey)) => self.transfer(&first, &survey, to).await?,
             _ => return Err(Error::Changed),
