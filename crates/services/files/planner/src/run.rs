@@ -129,6 +129,10 @@ impl Planner {
         self.replicas = statistics.replicas.len() as u32;
         self.mode = Some(statistics.membership.settings.auto_split());
         let (limits, mut view) = (self.limits(), View::of(&statistics));
+        if self.mode == Some(AutoSplit::Stress) {
+            // Its cuts need not gain anything, so they do not wait for cores to spare.
+            view.shards.values_mut().for_each(|shard| shard.cores = f32::INFINITY);
+        }
         let is_paused = self.mode == Some(AutoSplit::Paused);
         self.moving.values_mut().for_each(|it| it.abort_if_stranded(&view, &limits, env.now()));
         let mut shards = Shards::of(&view);
