@@ -37,7 +37,10 @@ fn concentration(it: &Concentration, membership: &Membership, sets: &FaultSets) 
         Copies::WriteQuorum(_) => true,
     };
     let is_here = |node: &&NodeId| sets.is_surely_in(set, **node);
-    let is_elsewhere = |(id, member): (_, &Member)| member.is_trusted() && !is_here(&id);
+    // On one machine, a node with no zone cannot be in another.
+    let may_be_apart = |member: &Member| !member.zone.is_empty() || !sets.is_one_machine();
+    let is_elsewhere =
+        |(id, member): (_, &Member)| member.is_trusted() && !is_here(&id) && may_be_apart(member);
     let detail = match it.holders.iter().filter(is_here).count() {
         0 => return None,
         sure if sure == it.holders.len() => format!("it holds {}", it.copies),
