@@ -14,12 +14,15 @@ use gridlog_cluster::Config;
 use gridlog_cluster::change::{Change, Step};
 use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::hosts::split_address;
-use gridlog_cluster::{LocalCluster, Ports, Tolerance, Weakening, is_local, zone_of_host};
+use gridlog_cluster::{
+    LocalCluster, Ports, Tolerance, Weakening, certificates, is_local, zone_of_host,
+};
 use gridlog_log_client::Cluster;
 use gridlog_log_client::admin::health::Untested;
 use gridlog_log_client::admin::{self, Survey, health};
 use gridlog_protocol::membership::{Domain, Flag, zone_key};
 use gridlog_protocol::{Member, Membership, NodeId, Role, ShardId, Slot};
+use gridlog_transport::tls::TlsFiles;
 use tokio::time::{Instant, sleep};
 
 use crate::common::{ConfigPath, eprintln, seconds};
@@ -324,11 +327,30 @@ impl Operator {
         Ok(ids)
     }
 
+    /// Makes the certificates of members whose names the command has chosen, if the authority's key is here.
+    pub fn issue_certificates(&self, members: &[Member]) -> anyhow::Result<()> {
+        if let Some(tls) = self.config.tls.as_ref().filter(|it| it.dir.join("ca.key").exists()) {
+            let names = members.iter().filter(|it| !self.is_launched(it)).map(|it| &it.name);
+            certificates::issue_missing(
+                &tls.dir,
+                names,
+                certificates::days(certificates::DEFAULT_DAYS),
+            )?;
+        }
+        Ok(())
+    }
+
     pub fn explain_start(&self, member: &Member, data: &str) {
         if !self.is_launched(member) {
             let (config, name) = (self.config_path.display(), &member.name);
-            if self.cluster.is_secured() {
-                eprintln!("its machine needs {name}.pem, which `gridlog certs node {name}` makes");
+            match &self.config.tls {
+                Some(tls) if TlsFiles::in_folder(&tls.dir, name).identity.exists() => {
+                    eprintln!("its machine needs ca.pem and {name}.pem, from {}", tls.dir.display())
+                }
+                Some(_) => eprintln!(
+                    "its machine needs {name}.pem, which `gridlog certs node {name}` makes"
+                ),
+                None => {}
             }
             eprintln!("unless `host` runs on that machine, start it there, where DIR is {data}:");
             eprintln!(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use gridlog_cluster::edit::{self, Purpose, Stale};
 use gridlog_cluster::hosts::{self, split_address};
-use gridlog_cluster::{Config, certificates, is_local, zone_of_host};
+use gridlog_cluster::{is_local, zone_of_host};
 use gridlog_log_client::admin::Survey;
 use gridlog_protocol::membership::Repair;
 use gridlog_protocol::{Member, Membership, NodeId, Role};
@@ -28,11 +28,7 @@ pub fn host(text: &str) -> Result<String, String> {
     hosts::check_new_address(&format!("{text}:1")).map(|()| text.to_owned())
 }
 
-pub async fn add_spare(
-    operator: &mut Operator,
-    order: AddSpare,
-    config: &Config,
-) -> anyhow::Result<()> {
+pub async fn add_spare(operator: &mut Operator, order: AddSpare) -> anyhow::Result<()> {
     let membership = operator.membership().await?;
     let has_zones = membership.nodes.values().any(|member| !member.zone.is_empty());
     let zone = order.zone.or(zone_of_host(&membership, &order.host).map(String::from));
@@ -43,17 +39,12 @@ pub async fn add_spare(
             zone: zone.clone().unwrap_or_default(),
             ..Operator::draft(&membership, role.into_iter().collect(), None)
         });
-    add_on(operator, &order.host, drafts.into(), config).await
+    add_on(operator, &order.host, drafts.into()).await
 }
 
 /// Gives each node of `old` a twin on `new`, and then drains `old`. It may be repeated if it is cut short,
 /// also with another `new`.
-pub async fn replace(
-    operator: &mut Operator,
-    old: &str,
-    new: &str,
-    config: &Config,
-) -> anyhow::Result<()> {
+pub async fn replace(operator: &mut Operator, old: &str, new: &str) -> anyhow::Result<()> {
     let new = host(new).map_err(anyhow::Error::msg)?;
     let membership = operator.membership().await?;
     ensure!(
@@ -75,7 +66,7 @@ pub async fn replace(
         twins.push(twin);
     }
     operator.check_redundancy(&membership, &outcome)?;
-    add_on(operator, &new, twins, config).await?;
+    add_on(operator, &new, twins).await?;
     let with_twins = operator.membership().await?;
     for &node in &nodes {
         operator
@@ -309,33 +300,17 @@ async fn add_on(
     operator: &mut Operator,
     host: &str,
     mut members: Vec<Member>,
-    config: &Config,
 ) -> anyhow::Result<()> {
     let mut sketch = Membership::clone(&*operator.membership().await?);
     for member in &mut members {
         give_ports(operator, member, host, &sketch)?;
         edit::add(&mut sketch, member.clone());
     }
-    let names = Vec::from_iter(members.iter().map(|member| &member.name));
-    match &config.tls {
-        Some(tls) if tls.dir.join("ca.key").exists() => {
-            certificates::issue_missing(
-                &tls.dir,
-                names.iter().copied(),
-                certificates::days(certificates::DEFAULT_DAYS),
-            )?;
-            eprintln!(
-                "{host} needs ca.pem and each new node's NAME.pem, from {}",
-                tls.dir.display()
-            );
-        }
-        Some(_) => eprintln!("make each new node's certificate with `gridlog certs node NAME`"),
-        None => {}
-    }
+    operator.issue_certificates(&members)?;
     for node in operator.add(&members, Purpose::Grow).await? {
         operator.wait_for(node).await?;
     }
-    Ok(names.iter().try_for_each(|name| say!("{name}"))?)
+    Ok(members.iter().try_for_each(|member| say!("{}", member.name))?)
 }
 
 fn give_ports(

@@ -127,7 +127,7 @@ fn address(text: &str) -> Result<String, String> {
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let mut operator = Operator::new(config, args.patience)?.with_force(args.force);
     block_on(async {
-        let outcome = carry_out(args.order, &mut operator, config).await;
+        let outcome = carry_out(args.order, &mut operator).await;
         operator.revoke_removed().await;
         outcome?;
         report(&operator.survey().await?.0);
@@ -135,18 +135,14 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     })
 }
 
-async fn carry_out(
-    order: Order,
-    operator: &mut Operator,
-    config: &ConfigPath,
-) -> anyhow::Result<()> {
+async fn carry_out(order: Order, operator: &mut Operator) -> anyhow::Result<()> {
     match order {
         Order::Add(order) => add(operator, order).await,
         Order::Remove { names } => remove(operator, &names).await,
-        Order::AddSpare(order) => machine::add_spare(operator, order, &config.load()?).await,
+        Order::AddSpare(order) => machine::add_spare(operator, order).await,
         Order::Drain { host } => machine::drain(operator, &host).await,
         Order::Replace(Replace { host: Some(old), with: Some(new), .. }) => {
-            machine::replace(operator, &old, &new, &config.load()?).await
+            machine::replace(operator, &old, &new).await
         }
         Order::Replace(order) => replace(operator, order).await,
         Order::Move { name, place } => relocate(operator, &name, place).await,

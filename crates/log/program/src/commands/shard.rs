@@ -152,6 +152,7 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
         edit::add(&mut draft, member.clone());
         members.push(member);
     }
+    operator.issue_certificates(&members)?;
     for node in operator.add(&members, Purpose::NewShard(shard)).await? {
         operator.wait_for(node).await?;
     }
