@@ -48,6 +48,11 @@ pub enum NodeError {
     )]
     Format4Runs(String),
     #[error(
+        "{file} belongs to user {owner}, and this node runs as user {user}, who may not use it. That \
+         happens after a run as root. Nothing is lost: run `chown -R {user}` on the data folder"
+    )]
+    OtherOwner { file: std::path::PathBuf, owner: u32, user: u32 },
+    #[error(
         "will not format {name}: {evidence}. Formatting it could lose acknowledged writes. \
          Start it without formatting, and it will copy what it needs from its peers"
     )]

@@ -26,6 +26,7 @@ mod joining;
 mod listening;
 mod monitor;
 mod neighbours;
+mod ownership;
 mod planning;
 mod recent;
 mod resident;

@@ -45,6 +45,7 @@ pub fn start<S: StateMachine>(config: &Config, options: &Options) -> Result<Even
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // The handler outlives this stream. systemd would take death by SIGHUP for a planned stop.
     _ = runtime.block_on(async { signal(SignalKind::hangup()) })?;
+    crate::ownership::check(&options.data)?;
     let tls = load_certificate(config, &options.name)?;
     runtime.block_on(joining::check_old_release_has_stopped(
         config,
