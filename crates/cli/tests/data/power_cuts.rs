@@ -153,7 +153,6 @@ async fn a_moved_folder_serves_without_its_partner_once_the_original_is_deleted(
 
     site.nodes.stop("node-1");
     fs::remove_dir_all(original).unwrap();
-    site.refuses("node --name node-1 --data unused --original-deleted", "vouch --only-copy");
     site.nodes.set_args("node-1", ["--only-copy"]);
     start_and_vouch(&mut site).await;
     site.files.mkdir("/1/after").await.unwrap();

@@ -43,9 +43,6 @@ pub struct Args {
     /// served with. Give it for one start only. If the word is false, acknowledged writes can be lost.
     #[arg(long)]
     only_copy: bool,
-    /// Earlier builds took this weaker word in place of --only-copy. It is refused.
-    #[arg(long, hide = true)]
-    original_deleted: bool,
     /// Listen beyond loopback without TLS: anybody who can connect then controls the cluster
     #[arg(long, env = "GRIDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
@@ -75,11 +72,6 @@ struct Node {
 }
 
 pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
-    anyhow::ensure!(
-        !args.original_deleted,
-        "--original-deleted is no longer enough, since it says nothing of saved images of this \
-         machine. Start without it. If the cluster then waits, see `gridlog vouch --only-copy`"
-    );
     let config = config.load()?;
     args.logging.start()?;
     abort_on_panic();
