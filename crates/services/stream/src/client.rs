@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use gridlog_log_client::{Call, Client, Failure, Identity};
-use gridlog_machine::{LogFormat, MachineId, MachineMismatch, PartitionId, Route, codec};
+use gridlog_machine::{MachineId, MachineMismatch, PartitionId, Route, codec};
 use gridlog_protocol::Seq;
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 
@@ -290,22 +290,14 @@ impl Follower {
     /// Asks once, without waiting. The page may be empty, and is `None` until the stream exists.
     pub async fn poll(&mut self) -> Result<Option<Page>, Error> {
         let (from, began) = (self.next, Instant::now());
-        // A new client may take over a `last_delete` before it has learned the format.
-        let can_follow =
-            self.last_delete.is_some() || self.streams.client.format() >= Some(LogFormat::V5);
-        let op = match can_follow {
-            true => Op::Follow { from, last_delete: self.last_delete },
-            false => Op::Read { from, max_bytes: MAX_PAGE_BYTES },
-        };
+        let op = Op::Follow { from, last_delete: self.last_delete };
         let outcome = self.streams.send(&self.stream, op).await;
         self.time_per_page = began.elapsed();
-        let (answer, is_at) = (outcome?, |end| from.is_none_or(|from| from == end));
+        let answer = outcome?;
         let (next, last_delete, page) = match decode(&answer) {
             Ok(Answer::Page { next, .. }) => (next, None, Some(Page::of(answer)?)),
             Ok(Answer::Absent { end, last_delete }) => (end, Some(last_delete), None),
             Ok(_) => return Err(Error::Unreadable),
-            Err(Error::Rejected(Rejection::NotFound)) if is_at(0) => (0, None, None),
-            Err(Error::Rejected(Rejection::Deleted { end })) if is_at(end) => (end, None, None),
             Err(error) => return Err(error),
         };
         self.last_delete = last_delete;
