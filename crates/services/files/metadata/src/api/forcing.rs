@@ -67,12 +67,8 @@ impl EndedLeases<'_> {
 }
 
 impl Options {
-    /// Marks the general form of a write that [needs format 5](Op::needs_format_5) as its *stand-in*. Format 4
-    /// runs that, with the write's effect, and a later format redirects it. So the sender need not know the format.
-    pub fn as_stand_in(self) -> Options {
-        Options { most_carried_bytes: STAND_IN_CARRIED_BYTES, ..self }
-    }
-
+    /// Whether the command is a *stand-in*: the general form of a write that [needs format 5](Op::needs_format_5).
+    /// Clients of release 0.3 send one until they know the format. Format 4 ran it, and later ones redirect it.
     pub(crate) fn is_stand_in(&self) -> bool {
         self.most_carried_bytes == STAND_IN_CARRIED_BYTES
     }

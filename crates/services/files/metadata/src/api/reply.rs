@@ -209,7 +209,7 @@ pub enum Redirect {
     /// It may free room under a full quota that is being counted. Send it as a transaction, even of one
     /// partition, so that it can wait for the count.
     Paused,
-    /// It is a [stand-in](Options::as_stand_in), and the log is of format 5. Send what it stands for.
+    /// A client of release 0.3 has sent a stand-in, which only format 4 ran. Send what it stands for.
     NeedsTrueCommand,
     /// It has locked too little. Send it [with this depth](Options::locking_at).
     NeedsLockAt { depth: u16 },
