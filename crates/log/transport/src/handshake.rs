@@ -130,13 +130,20 @@ pub enum WireError {
     )]
     Formats(Formats),
     #[error("the cluster is in {0}")]
-    OtherDraft(#[from] OtherDraft),
+    OtherDraft(OtherDraft),
     #[error(transparent)]
     Rejected(#[from] Rejection),
     #[error(transparent)]
     Frame(#[from] FrameError),
     #[error(transparent)]
     Malformed(#[from] Malformed),
+}
+
+/// The cause is part of the message, so it is not also the error's source.
+impl From<OtherDraft> for WireError {
+    fn from(other: OtherDraft) -> WireError {
+        WireError::OtherDraft(other)
+    }
 }
 
 impl Greeting {
