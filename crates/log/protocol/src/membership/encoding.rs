@@ -3,20 +3,17 @@
 //! ```text
 //! format 3:                          log | the other fields
 //! formats 4 and 5:          format | log | the other fields | copies | healing
-//! format 6:         format | draft | log | the other fields | copies | healing
+//! format 6:         format | draft | log | the other fields | copies | healing | aliases | flags
 //! ```
 //!
 //! Format 3 had no number, and state hashes cover its memberships' bytes, so those must stay as they
 //! were. They begin with the 0 or 1 of an `Option`, which no later format has for its number.
 //!
-//! Format 5 adds the aliases of hosts and the flags of replicas. Clients of format 4 must still read it,
-//! and would fail on a further field. So each is one more entry of `former_names`, as `ALIAS=HOST` or
-//! `FLAG@NODE`. No command or file gives a node such a name.
-//!
 //! A membership of a later format than this release knows, or of another [`Draft`], does not decode. So no
 //! node takes one up, votes for one, or runs the slots after one. Clients are the exception: see [`for_clients`].
 
-use std::borrow::Cow;
+mod format_5;
+
 use std::cell::Cell;
 use std::fmt;
 use std::sync::Arc;
@@ -24,7 +21,7 @@ use std::sync::Arc;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Draft, LogFormat, Membership, NodeId, codec};
+use crate::{Draft, LogFormat, Membership, codec};
 
 /// What a membership that this build cannot read says of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,34 +60,16 @@ fn write<S: Serializer>(it: &Membership, draft: Option<Draft>, to: S) -> Result<
     #[derive(Serialize)]
     struct OtherFields<'a>(#[serde(with = "Membership")] &'a Membership);
 
-    let others = OtherFields(&with_additions_as_names(it));
     let (format, log, last) = (it.format, it.log, (it.copies, &it.healing));
     match draft {
         None if format == LogFormat::V3 => (log, OtherFields(it)).serialize(to),
-        None => (format, log, others, last).serialize(to),
-        Some(draft) => (format, draft, log, others, last).serialize(to),
+        None => {
+            (format, log, OtherFields(&format_5::with_additions_as_names(it)), last).serialize(to)
+        }
+        Some(draft) => {
+            (format, draft, log, OtherFields(it), last, (&it.aliases, &it.flags)).serialize(to)
+        }
     }
-}
-
-fn with_additions_as_names(membership: &Membership) -> Cow<'_, Membership> {
-    let mut packed = Cow::Borrowed(membership);
-    for (alias, host) in &membership.aliases {
-        packed.to_mut().former_names.insert(format!("{alias}={host}"));
-    }
-    for (flag, node) in &membership.flags {
-        packed.to_mut().former_names.insert(format!("{flag}@{node}"));
-    }
-    packed
-}
-
-fn take_additions_from_names(Membership { former_names, aliases, flags, .. }: &mut Membership) {
-    let pairs = former_names.iter().filter_map(|name| name.split_once('='));
-    aliases.extend(pairs.map(|(alias, host)| (alias.into(), host.into())));
-    let pairs = former_names.iter().filter_map(|name| name.split_once('@'));
-    flags.extend(
-        pairs.filter_map(|(flag, id)| Some((flag.parse().ok()?, NodeId(id.parse().ok()?)))),
-    );
-    former_names.retain(|name| !name.contains(['=', '@']));
 }
 
 impl<'de> Deserialize<'de> for Membership {
@@ -139,7 +118,7 @@ pub(super) fn to_text_only<S: Serializer>(
 #[derive(Deserialize)]
 struct OtherFields(#[serde(with = "Membership")] Membership);
 
-const MOST_FIELDS: usize = 5;
+const MOST_FIELDS: usize = 6;
 
 /// Whose layout is read.
 #[derive(Clone, Copy, PartialEq)]
@@ -173,11 +152,13 @@ impl<'de> Visitor<'de> for Fields {
             }
         };
         let OtherFields(mut others) = next(&mut fields)?;
-        if format >= LogFormat::V5 {
-            take_additions_from_names(&mut others);
-        }
         let (copies, healing) =
             if format == LogFormat::V3 { Default::default() } else { next(&mut fields)? };
+        if format >= LogFormat::V6 && self == Fields::OfNodes {
+            (others.aliases, others.flags) = next(&mut fields)?;
+        } else if format >= LogFormat::V5 {
+            format_5::take_additions_from_names(&mut others);
+        }
         Ok(Membership { format, log, copies, healing, ..others })
     }
 }
@@ -194,7 +175,7 @@ mod tests {
     use crate::wire::trust::Trust;
     use crate::wire::value::Value;
     use crate::wire::vote::Vote;
-    use crate::{GenesisHash, LogId, Role, Slot, Tag, testing};
+    use crate::{GenesisHash, LogId, NodeId, Role, Slot, Tag, testing};
 
     fn membership(format: LogFormat, log: Option<LogId>) -> Membership {
         Membership { format, log, ..Membership::clone(&testing::two_proxies().membership) }
@@ -317,6 +298,17 @@ mod tests {
         as_format_4.former_names.insert("diverged@7".into());
         as_format_4.former_names.insert("db1.example.com=db1".into());
         assert_eq!(codec::encode(&it)[1..], codec::encode(&as_format_4)[1..]);
+        assert_eq!(codec::decode(&codec::encode(&it)), Ok(it));
+    }
+
+    #[test]
+    fn format_6_has_fields_for_the_aliases_and_flags() {
+        let mut it = membership(LogFormat::V6, None);
+        let without = codec::encode(&it);
+        it.aliases.insert("db1.example.com".into(), "db1".into());
+        it.flags.insert((crate::membership::Flag::Diverged, NodeId(7)));
+        let fields = codec::encode(&(&it.aliases, &it.flags));
+        assert_eq!(codec::encode(&it), [&without[..without.len() - 2], &fields].concat());
         assert_eq!(codec::decode(&codec::encode(&it)), Ok(it));
     }
 
