@@ -88,6 +88,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [A restore on more than one core](a-parallel-restore.md)
 - [One format number](one-format-number.md), and upgrading a cluster in place
 - [Format 5](format-5.md), and testing it against the real release before it
+- [Format 6](format-6.md), its drafts, and the end of format 4
 - [Rolling upgrades](rolling-upgrades.md), shown with two real builds
 - [Counting requests, and recording orders](seeing-requests-and-orders.md)
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)
