@@ -10,7 +10,7 @@ import datetime
 import os
 import time
 
-from harness.case import CONTROL, main, need_luck, say, within
+from harness.case import CONTROL, main, need, need_luck, say, within
 from harness.layouts import on_host, seats, serves, small, troubles, zoned
 
 ABSENCE = float(os.environ.get("ABSENCE", 10))
@@ -44,7 +44,7 @@ def scenario():
         until(last_answered + (7 if CONTROL else 10) * PERIOD + 0.06)
         cluster.start(*on_host(cluster, first))
         may_stop = lambda: cluster.is_well() and cluster.attempt("health", "--may-stop", second).returncode == 0
-        need_luck(within(5, may_stop, pause=0.01), "the second host may not stop")
+        need(within(5, may_stop, pause=0.01), "the second host may not stop")
         said_at = time.time()
         need_luck(CONTROL or said_at < last_answered + 11.2 * PERIOD, "the host was not back in time")
         time.sleep(PERIOD)
