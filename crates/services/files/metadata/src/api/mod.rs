@@ -283,7 +283,8 @@ pub enum Op<'a> {
     CollectSet { path: &'a str, collection: Option<Collection> },
     /// Lists files of the volume at `path` that have been dead for `min_age_s`. Answers [`Answer::Dead`].
     CollectList { path: &'a str, after: Option<Receipt>, min_age_s: u64, limit: Option<u32> },
-    /// Forgets the dead files of one page. A repeat is harmless.
+    /// Forgets the dead files of one page. A repeat is harmless. Answers [`Answer::Forgotten`], or
+    /// [`Answer::Done`] in log format 5 and to a sender that has not [asked](Options::for_op) for that.
     CollectForget { path: &'a str, receipt: Receipt },
     /// An [`Op::RemoveAll`] that may end leases below `path`. Made by [`Op::ending_leases`].
     RemoveLeased {
@@ -372,6 +373,8 @@ pub enum Answer {
         departures: Vec<Departure>,
     },
     Dead(DeadPage),
+    /// Whether the whole page was still there, and is now forgotten. Otherwise nothing was.
+    Forgotten(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
