@@ -27,6 +27,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Simulating lasting faults](simulating-lasting-faults.md): bad disks and links that stay, and service meanwhile
 - [Simulating a reverted machine](simulating-reverts.md), by running its seed a second time
 - [Porting the upgrade cases to format 6](porting-the-upgrade-cases.md)
+- [Cases that checked nothing](cases-that-checked-nothing.md), since they passed on either verdict
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Going round slow machines](slow-machines.md): spare proxy leaders paid, and second answers mostly did not
 - [Batches size themselves by who must receive them](fan-in.md)

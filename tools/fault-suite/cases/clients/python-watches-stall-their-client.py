@@ -3,12 +3,13 @@
 One AsyncClient opens watches, 50 at a time, on directories of one volume in which nothing happens. The gateway allows
 8,192. A task of the same client does a `stat` five times a second. The case demands that every watch opens, and that
 no `stat` fails or takes over a second, up to 15 s after the last. It opens 3,000 unless WATCHES is set, and the
-control 300.
+control 300. Those two must also leave the client three quarters of a core, since only a slower machine shows the stall.
 """
 
 import asyncio
 import collections
 import os
+import time
 
 from harness.case import CONTROL, main, now, say
 from harness.cluster import ONE_OF_EACH, Launched
@@ -55,8 +56,13 @@ async def run(address, gateway):
         await asyncio.sleep(0.1)
         if opened % 250 == 0:
             say(state())
+    before = time.process_time()
     await asyncio.sleep(15)
-    return opened < WATCHES or bool(+failures) or max(took) > 1, f"{state()}, failures: {dict(+failures)}"
+    cores = (time.process_time() - before) / 15
+    is_busy = cores > 0.25 and (CONTROL or "WATCHES" not in os.environ)
+    return opened < WATCHES or bool(+failures) or max(took) > 1 or is_busy, (
+        f"{state()}, {cores:.2f} cores while idle, failures: {dict(+failures)}"
+    )
 
 
 def scenario():

@@ -8,6 +8,8 @@ from harness.cluster import ONE_OF_EACH, Launched
 from harness.languages import go_program
 from harness.programs import site
 
+# About four connections in five break.
+CONNECTIONS = 3 if CONTROL else 15
 PROGRAM = """package main
 
 import (
@@ -78,8 +80,10 @@ def scenario():
     with Launched(*ONE_OF_EACH) as cluster:
         cluster.run("mkdir", "/v")
         gateway = cluster.gateway()[0]
-        broken = [it for _ in range(3) if (it := shell(program, gateway, "20" if CONTROL else "1").strip()) != "ok"]
-        return bool(broken), f"{len(broken)} of 3 connections broke {''.join(broken[-1:])}"
+        for number in range(1, CONNECTIONS + 1):
+            if (said := shell(program, gateway, "20" if CONTROL else "1").strip()) != "ok":
+                return True, f"connection {number} broke: {said}"
+        return False, f"none of {CONNECTIONS} connections broke"
 
 
 main(scenario)
