@@ -37,7 +37,8 @@ def scenario():
         logs = [open(f"{data}/{name}.log").read().splitlines() for name in cluster.members]
         said = sorted({line for log in logs for line in log if line.startswith("error")})
         is_misleading = any("disk" in line or "empty folder" in line for line in said)
-        return is_misleading or not any("belongs to user 0" in line for line in said), f"the nodes said: {' | '.join(map(short, said))}"
+        names_owner = any("belongs to user 0" in line for line in said)
+        return is_misleading or not names_owner, f"the nodes said: {' | '.join(map(short, said))}"
 
 
 main(scenario)

@@ -1,8 +1,8 @@
 """`gridlog member add-spare` makes its two nodes' certificates, and must not tell the operator to make them.
 
-The case runs each `gridlog certs` command that it prints, and demands that they succeed and that every new node then has
-a certificate. SHARD=1 uses `shard add`, which must print none, since its nodes' names cannot be foreseen. The control uses
-`member add`, which makes no certificate.
+The case runs each `gridlog certs` command that it prints, and demands that they succeed and that every new node
+then has a certificate. SHARD=1 uses `shard add`, which must print none, since its nodes' names cannot be foreseen.
+The control uses `member add`, which makes no certificate.
 """
 
 import os

@@ -1,7 +1,7 @@
 """With `auto-split stress`, the planner must be able to move a directory that has data.
 
-A volume is split, so that a directory with 1,000 bytes of data lies away from its home. No client runs. `health` must not
-say that the planner's moves keep failing. With CONTROL=1 the directory has 10 bytes of data.
+A volume is split, so that a directory with 1,000 bytes of data lies away from its home. No client runs. `health`
+must not say that the planner's moves keep failing. With CONTROL=1 the directory has 10 bytes of data.
 """
 
 import base64
