@@ -12,6 +12,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from firewall import Firewall
@@ -86,6 +87,7 @@ class Cluster:
         self.settings, self.peaks, self.roles, self.counters = settings, [], {}, {}
         self.folder, self.can_cut, self.own_disks = Path(folder), can_cut, own_disks
         self.program = Program(binary, str(self.folder / "cluster.toml"))
+        self.binaries = [binary]  # Each start of a node draws its program from these.
         self.processes, self.uids, self.rules, self.node_args = {}, {}, [], ["--log", "info,gridlog_replica=debug"]
         self.own_addresses = (f"127.0.0.{2 + n // 2}:{OWN_HOSTS_PORT + n}" for n in itertools.count()) if own_hosts else None
         if own_hosts:
@@ -227,14 +229,15 @@ class Cluster:
 
     def configured(self, name, log):
         """The program, with a configuration of the node's own if there are settings to draw."""
+        program = replace(self.program, binary=random.choice(self.binaries))
         if not self.settings:
-            return self.program
+            return program
         drawn = {key: random.choice(values) for key, values in self.settings.items()}
         print(f"starting with {drawn}", file=log, flush=True)
         text = re.sub(rf"^({'|'.join(drawn)}) = .*\n", "", Path(self.program.config).read_text(), flags=re.M)
         own = self.folder / f"{name}.toml"
         own.write_text(text.replace("\n[settings]\n", "\n[settings]\n" + "".join(f"{k} = {v}\n" for k, v in drawn.items())))
-        return Program(self.program.binary, str(own))
+        return replace(program, config=str(own))
 
     def keep_peak(self, name):
         """Keeps the most memory in which the node's present process has been resident."""

@@ -62,6 +62,7 @@ class Layout:
     greedy_tenant: bool = False
     old_release: bool = False  # An earlier release runs it, and this one restores its backups.
     upgrades: bool = False  # And this release takes over its folders halfway.
+    rolls: bool = False  # Or its nodes mix with the earlier ones until halfway, when the format is raised.
     auto_split: str = None  # If given, the clients of tree.py take part, and the load is all in one volume.
     own_hosts: bool = False  # Each node has a loopback address of its own.
     counters: list = field(default_factory=list)  # What the cluster must have counted, or the run proves too little.
@@ -92,6 +93,7 @@ LAYOUTS = {
     "upgrade": Layout("--lanes 2 --shards 2", length=0.3, old_release=True),
     "upgrade-tree": Layout("--lanes 2 --shards 3", ["take_backup"] * 5, length=0.5, old_release=True, auto_split="stress", counters=STRESS_COUNTERS),
     "upgrade-in-place": Layout("--lanes 2 --shards 3", TREE_FAULTS, old_release=True, upgrades=True, auto_split="stress", counters=STRESS_COUNTERS),
+    "upgrade-rolling": Layout("--lanes 2 --shards 3 --tls", TREE_FAULTS, length=2, old_release=True, rolls=True, auto_split="stress", counters=STRESS_COUNTERS),
     "spread": Layout("--lanes 2 --shards 3", TREE_FAULTS, length=2, auto_split="stress", counters=STRESS_COUNTERS),
     "sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", TREE_FAULTS + HOST_FAULTS, length=2, auto_split="stress",
                        own_hosts=True, counters=[*STRESS_COUNTERS, "reads_hedged", "duplicate_results_dropped"]),
@@ -173,6 +175,12 @@ def run(options):
         if layout.upgrades:
             seconds //= 2
             if faults.run(seconds, options.only, goes_on=True) and faults.upgrade(options.gridlog):
+                bench = load.start(options.rate * layout.weight, seconds)
+                cleanup.callback(bench.kill)
+        if layout.rolls:
+            seconds //= 2
+            if faults.mix_in(options.gridlog) and faults.run(seconds, options.only, goes_on=True) and faults.finish_upgrade(options.gridlog):
+                load.finish(bench, recording.recorder)
                 bench = load.start(options.rate * layout.weight, seconds)
                 cleanup.callback(bench.kill)
         is_whole = faults.run(seconds, options.only, extras_first=layout.is_aimed)
