@@ -18,7 +18,7 @@ sudo tools/outside-check/run --layouts upgrade-rolling --old-gridlog target/old-
 
 ## Five clusters on four cores
 
-The program was a build of the `dev` profile. `gridlog bench` offered 5,000 operations a second beside each record, and 2,000 in `upgrade-rolling`.
+The program was a release build. `gridlog bench` offered 5,000 operations a second beside each record, and 2,000 in `upgrade-rolling`.
 
 | Layout | Calls | Acknowledged writes | Faults | Lost writes or wrong answers | Other reports |
 | --- | --- | --- | --- | --- | --- |
