@@ -14,7 +14,8 @@ RECOVERY_SECONDS = 40
 NORMAL_SECONDS = 2
 # The documents promise that work moves round a bad link in about two seconds. This allows for a busy machine.
 SETTLING_SECONDS = 10
-PAUSE_ADVICE, PAUSE_SECONDS = "run `gridlog split --pause`", 5
+# The advice begins with the name of the program's file, which is not `gridlog` for an earlier release.
+PAUSE_ADVICE, PAUSE_SECONDS = " split --pause`, and move it again", 5
 
 
 def linger():

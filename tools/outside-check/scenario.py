@@ -179,10 +179,8 @@ def run(options):
                 cleanup.callback(bench.kill)
         if layout.rolls:
             seconds //= 2
-            if faults.mix_in(options.gridlog) and faults.run(seconds, options.only, goes_on=True) and faults.finish_upgrade(options.gridlog):
-                load.finish(bench, recording.recorder)
-                bench = load.start(options.rate * layout.weight, seconds)
-                cleanup.callback(bench.kill)
+            if faults.mix_in(options.gridlog) and faults.run(seconds, options.only, goes_on=True):
+                faults.finish_upgrade(options.gridlog)
         is_whole = faults.run(seconds, options.only, extras_first=layout.is_aimed)
         if layout.old_release or layout.is_aimed and is_whole and not faults.backups:
             faults.take_backup()
