@@ -6,3 +6,6 @@
 [A plain word then rightly does not count](vouched-machine-is-restored.md) without the third. So the set-up had not made the state that the test is about.
 
 **Fix.** An acceptor's status says whether its disk may name partners, and the set-up waits until none does. The assertions are unchanged.
+
+**It came back,** once in the tests and in 2 of 60 runs of the same steps on two crowded cores. The first acceptor again had the third as its partner. The likely cause is that the three kills are not at one moment,
+so the leader can see the second die before the third. The set-up now stops the leaders while it kills the acceptors, and 160 such runs passed.

@@ -222,19 +222,20 @@ fn vouching_lets_a_column_go_on_without_its_third_acceptor() {
     let shell = Shell::with_cluster("--unbatchers 0");
     shell.run("mkdir /kept");
     let names = ["acceptor-0-0", "acceptor-0-1", "acceptor-0-2"];
+    let acceptors = names.map(|name| shell.pid(name));
+    let leaders = ["leader-0", "leader-1"].map(|name| shell.pid(name));
+    let signal = |pids: &[_], signal| pids.iter().for_each(|&it| kill_process(it, signal).unwrap());
     // A plain word does not count for an acceptor that was still catching up. Nor does it for one that
     // took partners while another was slow to start, and has not yet given them up.
     eventually("all vote, and none has partners", || {
         let acceptors = names.map(|name| shell.node(name)["acceptor"].clone());
         acceptors.iter().all(|it| it["standing"] == "voter" && it["has_partners"] == false)
     });
-    // The third goes first. Otherwise the second could take it for a partner, and need it.
-    names
-        .map(|name| shell.pid(name))
-        .into_iter()
-        .rev()
-        .for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
+    // A leader that saw only some of them die would make partners of the rest.
+    signal(&leaders, Signal::STOP);
+    signal(&acceptors, Signal::KILL);
     eventually("they are dead", || shell.read("up.log").matches("died").count() == 3);
+    signal(&leaders, Signal::CONT);
     shell.forget_resume_records();
     let _restarted: Vec<_> = names[..2].iter().map(|name| shell.start_node(name)).collect();
     eventually("status says for whom it waits", || {
