@@ -344,7 +344,7 @@ async fn a_revocation_is_missing_until_the_nodes_have_the_operators_list() {
 #[tokio::test]
 async fn a_removal_revokes_its_key_and_health_names_a_key_that_still_works() {
     let site = site_with_split_volume(256).await;
-    let certs = site.dir.path().join("certs");
+    let certs = site.nodes.config().tls.as_ref().unwrap().dir.clone();
     let (list, original) =
         (certs.join("ca.pem"), std::fs::read_to_string(certs.join("ca.pem")).unwrap());
     let said = || String::from_utf8(site.command("health").output().unwrap().stdout).unwrap();
