@@ -18,6 +18,7 @@ import time
 from harness import wire
 from harness.case import CONTROL, main, wait_for
 from harness.cluster import Launched
+from harness.keys import remove_unrevoked
 from harness.programs import end
 from harness.wire import blob, var
 
@@ -29,7 +30,7 @@ def scenario():
     wiped = max(name for name in nodes if name.startswith("proxy"))
     line = wire.Line(nodes["batcher-0"]["address"], certs, stolen)
     old_id = line.membership().names[stolen]
-    cluster.run("member", "remove", stolen, "--force")
+    remove_unrevoked(cluster, stolen, "--force")
     time.sleep(3)
     forged = line.membership()
     cluster.attempt("certs", "revoke", stolen)
