@@ -26,6 +26,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Lasting faults](lasting-faults.md): routing by the state of the links behind each peer
 - [Simulating lasting faults](simulating-lasting-faults.md): bad disks and links that stay, and service meanwhile
 - [Simulating a reverted machine](simulating-reverts.md), by running its seed a second time
+- [Porting the upgrade cases to format 6](porting-the-upgrade-cases.md)
+- [Cases that checked nothing](cases-that-checked-nothing.md), since they passed on either verdict
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Going round slow machines](slow-machines.md): spare proxy leaders paid, and second answers mostly did not
 - [Batches size themselves by who must receive them](fan-in.md)
@@ -87,6 +89,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [A restore on more than one core](a-parallel-restore.md)
 - [One format number](one-format-number.md), and upgrading a cluster in place
 - [Format 5](format-5.md), and testing it against the real release before it
+- [Format 6](format-6.md), its drafts, and the end of format 4
 - [Rolling upgrades](rolling-upgrades.md), shown with two real builds
 - [Counting requests, and recording orders](seeing-requests-and-orders.md)
 - [Half a transaction in an uneven backup](half-a-transaction-in-an-uneven-backup.md)

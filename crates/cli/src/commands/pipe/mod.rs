@@ -65,14 +65,15 @@ Operations, and their fields (? is optional):
   undelete       id to
   collect_set    path on overwrites? force?
   collect_list   path min_age_s? after? limit?   gives dead files and a `receipt`, which is the next `after`
-  collect_forget path receipt
+  collect_forget path receipt   gives `forgotten`, which is false if a part of the page had gone
   open_session   gives a `client`. A write with `client` and `seq` (from 1) runs at most once,
                  and a repeat from any process gets the first answer, for the newest 1,024 writes
   settle         succeeds once no earlier write without `client` and `seq` can still run
 
 ATTRIBUTES are mode? owner? group? mtime_ms? xattrs?. `data` is up to 4 KiB, in base64. `xattrs` is an
 object from names to values in base64, and `null` removes a name. `full` shows them and a link's `target`.
-With `id` and `token`, a write reaches that leased file even after renames.
+With `id` and `token`, a write reaches that leased file even after renames. A guard, a token,
+`id`, `client` or `seq` that is `null` is `invalid`: leave the field out to do without it.
 
 After the errors `unknown` and `session_expired` a write may have happened, once, or may yet:
 `settle`, and then read to find out. After any other error it has not happened, and never will.

@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::net::IpAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::{env, io};
 
 use gridlog_cluster::Config;
@@ -44,9 +43,6 @@ pub struct Args {
     /// served with. Give it for one start only. If the word is false, acknowledged writes can be lost.
     #[arg(long)]
     only_copy: bool,
-    /// Earlier builds took this weaker word in place of --only-copy. It is refused.
-    #[arg(long, hide = true)]
-    original_deleted: bool,
     /// Listen beyond loopback without TLS: anybody who can connect then controls the cluster
     #[arg(long, env = "GRIDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
@@ -76,11 +72,6 @@ struct Node {
 }
 
 pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
-    anyhow::ensure!(
-        !args.original_deleted,
-        "--original-deleted is no longer enough, since it says nothing of saved images of this \
-         machine. Start without it. If the cluster then waits, see `gridlog vouch --only-copy`"
-    );
     let config = config.load()?;
     args.logging.start()?;
     abort_on_panic();
@@ -109,9 +100,7 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
 /// Replaces the process with a new run of the same command. The operator's words on the disk were for
 /// one start only, and are left out.
 fn restart() -> io::Result<Infallible> {
-    // An upgrade may have replaced the program's file. The kernel still has the one that is running.
-    let on_disk = env::current_exe().ok().filter(|path| path.exists());
-    let mut command = Command::new(on_disk.unwrap_or_else(|| "/proc/self/exe".into()));
+    let mut command = gridlog_cluster::command_for(&env::current_exe()?);
     let words = ["--trust-disk", "--only-copy"];
     let mut args = env::args_os().filter(|arg| words.iter().all(|word| arg != word));
     command.arg0(args.next().unwrap_or_default()).args(args);

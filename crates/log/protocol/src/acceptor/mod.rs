@@ -7,6 +7,7 @@
 //! speaks only for a ballot that lists it: see [`enrolment`].
 
 mod catch_up;
+mod cross_check;
 mod enrolment;
 mod fetches;
 mod formatting;
@@ -115,7 +116,7 @@ impl Acceptor {
             made_whole: None,
             promise_write: None,
             resuming: Resuming::new(&disk, cx),
-            ledger: Ledger::new(disk, cx),
+            ledger: Ledger::new(disk),
             leader_signs: LeaderSigns::default(),
             space: Space::default(),
             next_full_report: Time::default(),
@@ -143,7 +144,7 @@ impl Acceptor {
         match message {
             ToAcceptor::Accept { vote, progress, age } => {
                 self.on_progress(progress, cx);
-                match self.is_late(&vote, progress.committed, cx) {
+                match self.is_late(&vote, progress.committed) {
                     true => self.hold_late(from, vote, cx.now.before(age), cx),
                     false => self.on_accept(from, vote, cx.now.before(age), cx),
                 }
