@@ -81,3 +81,25 @@ async fn each_delete_of_a_volume_is_recorded_however_many_other_orders_came_befo
     }
     eventually(|| trail(&site).iter().filter(|it| it.contains("delete /shop")).count() >= 2);
 }
+
+#[tokio::test]
+async fn a_permanent_recursive_delete_is_recorded_at_any_depth_and_by_any_key() {
+    let site = Site::serving(&Layout { tls: true, ..small() }).await;
+    for line in [
+        "certs client shop --volume shop",
+        "mkdir -p /shop/a/b/c",
+        "mkdir -p /shop/leased/c",
+        "mkdir -p /shop/plain/c",
+        "rm -r /shop/plain",
+        "rm -r --permanent /shop/a/b",
+        "--as shop rm -r --permanent /shop/a",
+        "--as shop rm -r --permanent --break-leases /shop/leased",
+    ] {
+        site.run(line);
+    }
+    for (by, path) in [("admin", "/shop/a/b"), ("shop", "/shop/a"), ("shop", "/shop/leased")] {
+        let record = format!("{by} write delete {path} and all in it, permanently: asked");
+        eventually(|| trail(&site).contains(&record));
+    }
+    assert!(!trail(&site).iter().any(|it| it.contains("/shop/plain")));
+}

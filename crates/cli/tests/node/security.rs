@@ -245,3 +245,69 @@ fn a_renewal_takes_an_expired_certificate_but_not_one_of_another_authority() {
     std::fs::copy(path("other/shop.pem"), path("certs/shop.pem")).unwrap();
     site.refuses("certs renew", "shop.pem cannot be read as a certificate");
 }
+
+/// A cluster with a sidecar, where `/acme` is split so that listing it is a logged read.
+async fn with_a_split_volume() -> Site {
+    let layout = Layout { sidecars: Some(1), tls: true, lanes: Some(1), ..Layout::default() };
+    let site = Site::serving(&layout).await;
+    ["mkdir /acme", "mkdir /rival", "create /acme/a", "create /acme/z"]
+        .iter()
+        .for_each(|line| site.run(line));
+    let admin = namespace(&cluster_as(&site, "admin"));
+    let (path, to) = ("/acme", partition_of("/rival"));
+    admin.execute_as(None, Op::Split { path, most_split_directories: 8 }).await.unwrap();
+    admin.execute_as(None, Op::Transfer { path, start: "m", end: None, to }).await.unwrap();
+    site
+}
+
+const WRITES: [&str; 7] = [
+    "create /acme/b",
+    "mkdir -p /acme/d/e",
+    "rm /acme/a",
+    "rm -r --permanent /acme",
+    "mv /acme/a /acme/y",
+    "quota set /acme --names 5",
+    "settings set session-ttl 77s",
+];
+
+#[tokio::test]
+async fn a_read_only_key_reads_and_watches_its_volumes_and_changes_nothing() {
+    let site = with_a_split_volume().await;
+    site.run("certs client shop --volume acme");
+    site.refuses("certs client shop --volume acme --read-only --force", "another name");
+    site.run("certs client auditor --volume acme --volume rival --read-only");
+    site.run("certs renew");
+    site.run("--as auditor stat /rival");
+    site.run("certs client auditor --volume acme --read-only --force");
+    let grants = std::fs::read_to_string(site.dir.path().join("certs/ca.pem")).unwrap();
+    assert!(grants.contains("granted: auditor acme\n"), "{grants}");
+
+    let auditor = namespace(&cluster_as(&site, "auditor"));
+    auditor.watch("/acme", None).await.unwrap();
+    let others = ["stat /rival", "ls /", "status", "backup --to copy"];
+    for line in WRITES.iter().chain(&others) {
+        site.refuses(&format!("--as auditor {line}"), "denied");
+    }
+    let listing = site.command("--as auditor export /acme").output().unwrap();
+    assert!(listing.status.success(), "{listing:?}");
+    assert_eq!(listing.stdout, site.command("export /acme").output().unwrap().stdout);
+    let listed = site.command("--as auditor ls /acme").output().unwrap().stdout;
+    assert_eq!(String::from_utf8(listed).unwrap().lines().count(), 2);
+}
+
+#[tokio::test]
+async fn a_backup_key_takes_backups_and_nothing_else() {
+    let site = with_a_split_volume().await;
+    site.run("certs backup nightly");
+    site.run("certs renew");
+    let backup = site.command("--as nightly backup --to monday").output().unwrap();
+    assert!(backup.status.success() && backup.stderr.is_empty(), "{backup:?}");
+    site.run("restore --from monday --check");
+    site.run("--as nightly status");
+    let nightly = cluster_as(&site, "nightly");
+    assert_eq!(nightly.client().with_timeout(LONG).open_session().await, Err(Failure::Denied));
+    for line in ["stat /acme/a", "ls /", "audit", "settings set session-ttl 77s"] {
+        site.refuses(&format!("--as nightly {line}"), "denied");
+    }
+    site.refuses("--as nightly backup --from-replicas --to last", "this is a backup key");
+}

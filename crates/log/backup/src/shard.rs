@@ -345,7 +345,8 @@ impl<'a, S: Source> Copier<'a, S> {
             return Err(setback);
         }
         if it.hash.digest() != file.hash {
-            self.ask(Question::Spoiled).await?;
+            // A backup key may not ask for a new checkpoint. The next replica is tried either way.
+            _ = self.ask(Question::Spoiled).await;
             self.has_advanced = false;
             return Err(Setback::Replica("a replica's checkpoint is damaged".into()));
         }

@@ -14,7 +14,7 @@ use gridlog_cluster::{Config, ConfigError};
 use gridlog_protocol::{ClusterId, MachineId, Membership, NodeId, Principal, Settings};
 use gridlog_transport::local;
 use gridlog_transport::names::Names;
-use gridlog_transport::tls::{Peer, Revoked, Tls, TlsFiles};
+use gridlog_transport::tls::{Holder, Peer, Revoked, Tls, TlsFiles};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
@@ -151,6 +151,11 @@ impl<R: Routes> ClusterWith<R> {
     /// The only volumes that its certificate covers, unless that covers all.
     pub fn granted(&self) -> Option<Arc<BTreeSet<String>>> {
         self.tls.as_ref()?.granted()
+    }
+
+    /// What its certificate says of it, if it has one.
+    pub fn holder(&self) -> Option<Holder> {
+        self.tls.as_ref().map(Tls::holder)
     }
 
     /// Whether it is called over TLS.

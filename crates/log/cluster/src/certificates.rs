@@ -52,6 +52,9 @@ pub fn issue(
             Kind::Gateway => "a gateway".into(),
             Kind::Client(Grant::All) => "a client of all volumes".into(),
             Kind::Client(Grant::Only(volumes)) => format!("a client of {volumes:?}"),
+            Kind::Reader(Grant::All) => "a read-only client of all volumes".into(),
+            Kind::Reader(Grant::Only(volumes)) => format!("a read-only client of {volumes:?}"),
+            Kind::Backup => "a backup key".into(),
         };
         record(authority.folder(), format!("issue {name} for {granted} days, as {kind}"))
     })

@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::wire::catch_up::Question;
+use crate::wire::feed;
 use crate::wire::frontend::{Admin, Request};
 use crate::{Membership, Principal, Role, Route};
 
@@ -36,6 +38,11 @@ pub enum Rights {
     AllVolumes,
     /// May use only these volumes.
     Volumes(Arc<BTreeSet<String>>),
+    /// May read and watch these volumes, or all if that is `None`. It can send no command, and a query
+    /// changes no state, so this holds for every state machine.
+    ReadOnly(Option<Arc<BTreeSet<String>>>),
+    /// May do what a backup needs, and so can copy every volume.
+    Backup,
     /// The key of the node with this name. By itself it may only ask for the membership. While the
     /// node is a member, it has one of the next two instead.
     Node(Arc<str>),
@@ -67,25 +74,35 @@ impl Rights {
     /// Whether there is any order that it may give.
     #[inline]
     pub(crate) fn include_orders(&self) -> bool {
-        matches!(self, Rights::Admin | Rights::Planner | Rights::Member)
+        matches!(self, Rights::Admin | Rights::Planner | Rights::Member | Rights::Backup)
     }
 
-    /// Whether it may have sessions.
+    /// Whether it may have sessions. A client keeps trying to open one before its first write, so a
+    /// read-only key may have them too, and then hears at once that the write is denied.
     #[inline]
     pub(crate) fn include_sessions(&self) -> bool {
-        !matches!(self, Rights::Node(_) | Rights::Member)
+        self.include_commands() || matches!(self, Rights::ReadOnly(_))
+    }
+
+    #[inline]
+    fn include_commands(&self) -> bool {
+        match self {
+            Rights::Admin | Rights::Gateway | Rights::Planner => true,
+            Rights::AllVolumes | Rights::Volumes(_) => true,
+            Rights::ReadOnly(_) | Rights::Backup | Rights::Node(_) | Rights::Member => false,
+        }
     }
 
     /// Whether the request may go on to the node's roles.
     #[inline]
     pub(crate) fn permit(&self, request: &Request<'_>, gate: Gate) -> bool {
         match *request {
-            Request::Write { ref route, command, .. } => self.cover(route, command, gate),
+            Request::Write { ref route, command, .. } => self.cover_command(route, command, gate),
             Request::Read { partition, query, .. } => {
-                self.cover(&Route::One(partition), query, gate)
+                self.cover_query(&Route::One(partition), query, gate)
             }
             Request::ReadMany { ref partitions, query, .. } => {
-                self.cover(&Route::Many(partitions.clone()), query, gate)
+                self.cover_query(&Route::Many(partitions.clone()), query, gate)
             }
             Request::Admin { order: Admin::Status | Admin::BackupPlaces(None), .. } => {
                 self.include_orders()
@@ -93,6 +110,7 @@ impl Rights {
             Request::Admin { order: Admin::Samples(_), .. } => {
                 matches!(self, Rights::Admin | Rights::Planner)
             }
+            Request::Admin { ref order, .. } if *self == Rights::Backup => is_for_backups(order),
             Request::Admin { .. } => *self == Rights::Admin,
             Request::ActFor { .. } => *self == Rights::Gateway,
             // Only replicas know who owns a session, so they check that.
@@ -106,13 +124,46 @@ impl Rights {
     }
 
     #[inline]
-    pub(crate) fn cover(&self, route: &Route, bytes: &[u8], gate: Gate) -> bool {
+    pub(crate) fn cover_command(&self, route: &Route, bytes: &[u8], gate: Gate) -> bool {
+        self.include_commands() && self.cover_query(route, bytes, gate)
+    }
+
+    #[inline]
+    pub(crate) fn cover_query(&self, route: &Route, bytes: &[u8], gate: Gate) -> bool {
         match self {
             // A gateway puts its callers' requests through the gate itself.
             Rights::Admin | Rights::Gateway => true,
             Rights::AllVolumes | Rights::Planner => gate(None, route, bytes),
             Rights::Volumes(volumes) => gate(Some(volumes), route, bytes),
+            Rights::ReadOnly(volumes) => gate(volumes.as_deref(), route, bytes),
+            Rights::Backup => {
+                matches!(route, Route::One(_))
+                    && matches!(feed::Question::decode(bytes), Some(feed::Question::Now))
+            }
             Rights::Node(_) | Rights::Member => false,
         }
     }
 }
+
+/// Whether a backup key may give this order.
+fn is_for_backups(order: &Admin) -> bool {
+    match order {
+        Admin::Status | Admin::BackupPlaces(_) | Admin::BackupFinished(_) => true,
+        Admin::AskReplica(question) => match question {
+            Question::Checkpoint | Question::Chunk { .. } | Question::Hold { .. } => true,
+            Question::After(_) => true,
+            // Each makes the replica write its checkpoint again, so repeating it stops all trimming.
+            Question::Spoiled => false,
+            // Only a salvage and a replica's peers ask these.
+            Question::Between { .. }
+            | Question::DespiteDivergence
+            | Question::QuickestAfter(_)
+            | Question::Rebuild { .. }
+            | Question::RetainedCheckpoint { .. } => false,
+        },
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests;

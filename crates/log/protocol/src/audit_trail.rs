@@ -8,18 +8,21 @@ use gridlog_machine::parts::LabelCalls;
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
+use crate::access::Rights;
 use crate::wire::frontend::{Admin, Response};
-use crate::{ClientId, ConnId, Context, Membership, Principal, Seq, Setting, Tag};
+use crate::{ClientId, ConnId, Context, Membership, Principal, Route, Seq, Setting, Tag};
 
 /// How many records a node keeps at hand. Its file has them all.
 pub const RECENT_RECORDS: usize = 1000;
 /// The [`AuditRecord::order`] of a backup that has finished.
 pub const BACKUP: &str = "backup";
-/// The [`AuditRecord::order`] of an administrator's write to the state machine.
+/// The [`AuditRecord::order`] of a write that the state machine wants recorded.
 pub const WRITE: &str = "write";
 /// A program can send such writes as fast as any others, and must not fill the disk with records.
 /// Those that may destroy data are not counted, and are always recorded.
 const MOST_WRITES_AN_HOUR: u32 = 500;
+/// The bound for each tenant's writes that may destroy data. A tenant must not fill the disk either.
+const MOST_OF_A_TENANT_AN_HOUR: u32 = 10_000;
 const HOUR_MS: u64 = 3_600_000;
 const LONGEST_DETAIL_BYTES: usize = 1000;
 /// A backup asks many questions on one connection, and only the first is recorded.
@@ -41,6 +44,13 @@ pub struct AuditRecord {
 /// Who has sent a write, under which number, and what it does.
 type WriteId = (Principal, ClientId, Seq, String);
 
+/// Which hourly bound a write's record counts against.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Bound {
+    Harmless,
+    OfTenant(Principal),
+}
+
 #[derive(Default)]
 pub struct AuditTrail {
     /// Records for the driver to take. It fills in the name, saves them and adds them to `recent`.
@@ -49,8 +59,8 @@ pub struct AuditTrail {
     unanswered: BTreeMap<(ConnId, Tag), (Principal, AuditRecord)>,
     copiers: VecDeque<ConnId>,
     pub labels: Option<LabelCalls>,
-    /// An hour since 1970, and how many writes have been recorded in it.
-    writes: (u64, u32),
+    /// An hour since 1970, and how many writes have been recorded in it against each bound.
+    writes: (u64, BTreeMap<Bound, u32>),
     /// The latest writes, so that a client's resends are not recorded again.
     latest_writes: VecDeque<WriteId>,
 }
@@ -80,15 +90,27 @@ impl AuditTrail {
     }
 
     #[cold]
-    fn add_write(&mut self, by: Principal, mut record: AuditRecord) {
+    fn add_write(&mut self, by: Principal, mut record: AuditRecord, bound: Bound) {
         let hour = record.time_ms / HOUR_MS;
-        let earlier = if self.writes.0 == hour { self.writes.1 } else { 0 };
-        if earlier + 1 == MOST_WRITES_AN_HOUR {
-            record.outcome +=
-                "; no further writes are recorded in this hour, unless they may destroy data";
+        if self.writes.0 != hour {
+            self.writes = (hour, BTreeMap::new());
         }
-        if earlier < MOST_WRITES_AN_HOUR {
-            self.writes = (hour, earlier + 1);
+        let (most, notice) = match bound {
+            Bound::Harmless => (
+                MOST_WRITES_AN_HOUR,
+                "; no further writes are recorded in this hour, unless they may destroy data",
+            ),
+            Bound::OfTenant(_) => (
+                MOST_OF_A_TENANT_AN_HOUR,
+                "; no further writes of this client are recorded in this hour",
+            ),
+        };
+        let count = self.writes.1.entry(bound).or_default();
+        if *count < most {
+            *count += 1;
+            if *count == most {
+                record.outcome += notice;
+            }
             self.unsaved.push((by, record));
         }
     }
@@ -118,23 +140,27 @@ impl Context {
         trail.unsaved.push(record);
     }
 
-    /// Records a write that the state machine calls administrative. Its result does not pass this node.
+    /// Records a write that the state machine wants recorded. Its result does not pass this node.
     #[inline]
     pub(crate) fn audit_write(
         &mut self,
-        by: Principal,
-        client: ClientId,
-        seq: Seq,
+        (by, rights): (Principal, &Rights),
+        (client, seq): (ClientId, Seq),
+        route: &Route,
         command: &[u8],
     ) {
+        let gate = self.gate();
         let trail = &mut self.audit_trail;
         let Some(labels) = &trail.labels else { return };
         let Some(detail) = (labels.audited)(command) else { return };
         let record = AuditRecord::new(self.wall_ms, WRITE, detail, "asked");
+        // Behind a gateway, only the command shows that its sender must be an administrator.
+        let is_of_admin = *rights == Rights::Admin || !gate(None, route, command);
         match (labels.destroys)(command) {
             _ if trail.is_resend((by, client, seq, record.detail.clone())) => {}
-            true => trail.unsaved.push((by, record)),
-            false => trail.add_write(by, record),
+            true if is_of_admin => trail.unsaved.push((by, record)),
+            true => trail.add_write(by, record, Bound::OfTenant(by)),
+            false => trail.add_write(by, record, Bound::Harmless),
         }
     }
 
@@ -216,11 +242,24 @@ mod tests {
     fn a_flood_of_writes_leaves_a_bounded_record_that_says_so() {
         let mut trail = AuditTrail::default();
         for time_ms in (0..2000).chain([HOUR_MS]) {
-            trail.add_write(Principal(0), AuditRecord::new(time_ms, WRITE, "x".into(), "asked"));
+            let record = AuditRecord::new(time_ms, WRITE, "x".into(), "asked");
+            trail.add_write(Principal(0), record, Bound::Harmless);
         }
         let [.., (_, last), (_, next_hour)] = &trail.unsaved[..] else { panic!("too few") };
         assert_eq!(trail.unsaved.len(), MOST_WRITES_AN_HOUR as usize + 1);
         assert!(last.outcome.contains("no further writes"));
         assert_eq!((next_hour.time_ms, &*next_hour.outcome), (HOUR_MS, "asked"));
+    }
+
+    #[test]
+    fn a_tenants_flood_is_bounded_and_hides_nothing_of_another() {
+        let (mut trail, most) = (AuditTrail::default(), MOST_OF_A_TENANT_AN_HOUR as usize);
+        for by in std::iter::repeat_n(Principal(2), 2 * most).chain([Principal(4)]) {
+            let record = AuditRecord::new(0, WRITE, "x".into(), "asked");
+            trail.add_write(by, record, Bound::OfTenant(by));
+        }
+        let [.., (_, last), (other, its)] = &trail.unsaved[..] else { panic!("too few") };
+        assert_eq!((trail.unsaved.len(), *other, &*its.outcome), (most + 1, Principal(4), "asked"));
+        assert!(last.outcome.contains("no further writes of this client"));
     }
 }

@@ -59,11 +59,18 @@ pub struct Confinement<'a> {
 }
 
 impl Confinement<'_> {
-    /// Whether it may send this command or query for that principal.
+    /// Whether it may send this command for that principal.
     #[inline]
     pub fn covers(&mut self, principal: Principal, route: &Route, bytes: &[u8]) -> bool {
         let gate = self.gate;
-        self.has_client(principal, |rights| rights.cover(route, bytes, gate))
+        self.has_client(principal, |rights| rights.cover_command(route, bytes, gate))
+    }
+
+    /// Whether it may send this query for that principal.
+    #[inline]
+    pub fn covers_query(&mut self, principal: Principal, route: &Route, bytes: &[u8]) -> bool {
+        let gate = self.gate;
+        self.has_client(principal, |rights| rights.cover_query(route, bytes, gate))
     }
 
     /// Whether it may open, renew and close that principal's sessions.
@@ -88,7 +95,7 @@ impl Confinement<'_> {
         let is_free = self.clients.is_none();
         let each = || Record::each(&queries).filter_map(Record::query);
         let mut passes =
-            |it: &Query| self.covers(it.principal, &Route::One(it.partition), it.bytes);
+            |it: &Query| self.covers_query(it.principal, &Route::One(it.partition), it.bytes);
         if is_free || each().all(|query| passes(&query)) {
             return queries;
         }

@@ -267,3 +267,45 @@ async fn a_tenant_cannot_forget_its_own_dead_files() {
     assert_eq!(error(shop.collect_forget(forget.clone()).await), "denied");
     gateway.files_as(&site, Some("certs/collector")).collect_forget(forget).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_read_only_caller_changes_nothing_and_a_backup_key_is_not_served() {
+    let (site, gateway) = secured().await;
+    site.run("certs client auditor --volume acme --read-only");
+    site.run("certs backup nightly");
+    ["mkdir /acme", "mkdir /rival", "create /acme/a"].iter().for_each(|it| site.run(it));
+    let mut auditor = gateway.files_as(&site, Some("certs/auditor"));
+    auditor.stat(request!(StatRequest, "/acme/a")).await.unwrap();
+    auditor.list(request!(ListRequest, "/acme")).await.unwrap();
+    auditor.watch(request!(WatchRequest, "/acme")).await.unwrap();
+    let (from, to) = ("/acme/a", "/acme/b");
+    for error in [
+        error(auditor.stat(request!(StatRequest, "/rival")).await),
+        error(auditor.create(request!(CreateRequest, to)).await),
+        error(auditor.delete(request!(DeleteRequest, from)).await),
+        error(auditor.rename(request!(RenameRequest, from, to: to)).await),
+        error(auditor.lease_acquire(request!(LeaseAcquireRequest, from, ttl_ms: 9000_u64)).await),
+    ] {
+        assert_eq!(error, "denied");
+    }
+
+    let channel = gateway.channel_as(&site, Some("certs/auditor"));
+    let (mut streams, stream) = (pb::streams_client::StreamsClient::new(channel), || "acme".into());
+    for error in [
+        error(streams.append(pb::AppendRequest { stream: stream(), ..<_>::default() }).await),
+        error(streams.trim(pb::TrimRequest { stream: stream(), ..<_>::default() }).await),
+        error(streams.retain(pb::RetainRequest { stream: stream(), ..<_>::default() }).await),
+        error(
+            streams
+                .delete_stream(pb::DeleteStreamRequest { stream: stream(), ..<_>::default() })
+                .await,
+        ),
+    ] {
+        assert_eq!(error, "denied");
+    }
+    // It gets as far as learning that this cluster has no streams.
+    assert_eq!(error(streams.info(pb::InfoRequest { stream: stream() }).await), "invalid");
+
+    let mut nightly = gateway.files_as(&site, Some("certs/nightly"));
+    assert_eq!(error(nightly.stat(request!(StatRequest, "/acme/a")).await), "");
+}

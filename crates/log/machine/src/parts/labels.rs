@@ -13,13 +13,13 @@ pub trait Labels: StateMachine {
     /// The name of the error that a result reports, if it reports one.
     fn error(result: &[u8]) -> Option<&'static str>;
 
-    /// What a command does, for people, if it is an administrator's act that the audit record should show.
+    /// What a command does, for people, if the audit record should show it.
     fn audited(_command: &[u8]) -> Option<String> {
         None
     }
 
-    /// Whether an [audited](Self::audited) command may destroy data. Every such command is recorded,
-    /// and the others only up to a number in each hour.
+    /// Whether an [audited](Self::audited) command may destroy data. All of those that only an
+    /// administrator can send are recorded. Others are recorded up to a number in each hour.
     fn destroys(_command: &[u8]) -> bool {
         false
     }

@@ -3,13 +3,14 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use gridlog_backup::{
     Extent, Manifest, Place, Salvage, Salvaged, Uneven, link_records, salvage_if, take,
 };
 use gridlog_cluster::Config;
 use gridlog_log_client::{Cluster, admin};
 use gridlog_protocol::LogId;
+use gridlog_transport::tls::Kind;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use tempfile::TempDir;
 
@@ -60,6 +61,11 @@ pub struct Args {
 pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
     let (config, place) = (config.load()?, Place::with_timeout(&args.to, args.timeout)?);
     let cluster = Cluster::new(&config)?;
+    let is_backup_key = cluster.holder().is_some_and(|it| it.kind == Kind::Backup);
+    ensure!(
+        !(args.from_replicas && is_backup_key),
+        "--from-replicas takes an operator's certificate, and this is a backup key"
+    );
     let manifest = block_on(async {
         let progress = progress("copying", 0);
         let manifest = match args.from_replicas {

@@ -44,6 +44,8 @@ enum Order {
         #[arg(default_value = gridlog_cluster::certificates::GATEWAY)]
         name: String,
     },
+    /// For `gridlog backup`, and nothing else. Its holder can copy every volume, and change none
+    Backup { name: String },
     /// For a client, which may use only the volumes granted to it
     Client {
         name: String,
@@ -53,6 +55,9 @@ enum Order {
         /// Grant every volume, and `/`
         #[arg(long, conflicts_with = "volumes")]
         all_volumes: bool,
+        /// Let it only read and watch. This needs a name that has never had a key that can write
+        #[arg(long)]
+        read_only: bool,
     },
     /// Replace every certificate in the folder with a new one that says the same
     Renew,
@@ -83,9 +88,11 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         Some(Order::Node { name }) => one(name, Kind::Node)?,
         Some(Order::Admin { name }) => one(name, Kind::Admin)?,
         Some(Order::Gateway { name }) => one(name, Kind::Gateway)?,
-        Some(Order::Client { name, all_volumes: true, .. }) => one(name, Kind::Client(Grant::All))?,
-        Some(Order::Client { name, volumes, .. }) => {
-            one(name, Kind::Client(Grant::Only(volumes.into_iter().collect())))?
+        Some(Order::Backup { name }) => one(name, Kind::Backup)?,
+        Some(Order::Client { name, volumes, all_volumes, read_only }) => {
+            let grant =
+                if all_volumes { Grant::All } else { Grant::Only(volumes.into_iter().collect()) };
+            one(name, if read_only { Kind::Reader(grant) } else { Kind::Client(grant) })?
         }
         Some(Order::Renew) => renew(&folder, lifetime)?,
         Some(Order::List) => return list(&folder),
@@ -162,8 +169,8 @@ fn issue(folder: &Path, holder: Holder, lifetime: Duration, force: bool) -> anyh
     authority.check(&holder)?;
     let former = tls::holder_in(&files.identity);
     if tls::record_grant(folder, &holder, former.as_ref())? {
-        let steps = match (former.map(|it| it.kind), &holder.kind) {
-            (Some(Kind::Client(old)), Kind::Client(new)) if old.covers(new) => {
+        let steps = match (former.as_ref().and_then(|it| it.kind.grant()), holder.kind.grant()) {
+            (Some(old), Some(new)) if old.covers(new) => {
                 "Give the holder its new file, and then copy ca.pem to every node and gateway"
             }
             _ => "Copy ca.pem to every node and gateway, and then give the holder its new file",

@@ -114,3 +114,22 @@ fn nothing_is_left_out_in_format_4_or_without_tls() {
     cx.introduced = None;
     assert_passes(&mut cx, &ALL, &[BANK, SHOP]);
 }
+
+#[test]
+fn a_read_only_client_lends_its_sidecar_only_reads_and_a_backup_key_lends_none() {
+    let (mut cx, own) = (server(LogFormat::V5), [(SHOP, "shop")]);
+    let mut introduced = Introduced::default();
+    let rights = Rights::ReadOnly(Some(Arc::new(["shop".into()].into())));
+    introduced.add(SIDECAR, Credentials { principal: SHOP, rights });
+    introduced.add(SIDECAR, Credentials { principal: BANK, rights: Rights::Backup });
+    cx.introduced = Some(introduced);
+
+    let (mut only_read, both) =
+        (BatchBuilder::default(), Participants::distinct([1, 2].map(PartitionId)));
+    let (partitions, principal, reply_to) = (both.clone(), SHOP, REPLY_TO);
+    let read = Addressed::Read { partitions, principal, reply_to, query: b"shop" };
+    only_read.push_addressed(&both, &read, &cx.membership.placement, cx.membership.epoch);
+    let sent = batch(&cx, &ALL, &[BANK]);
+    assert_eq!(cx.confine(SIDECAR, |it| rebuild(&sent, it)), Some(only_read.seal(|_| NodeId(1))));
+    assert_eq!(cx.confine(SIDECAR, |it| it.screen(queries(&ALL))), queries(&own));
+}

@@ -70,8 +70,8 @@ impl<R: ReplicaRole> Host<R> {
                     self.refuse(conn, &request, Refusal::Unavailable);
                     return self.welcome(conn, Tag::UNASKED, None);
                 }
-                if let Request::Write { client, seq, command, .. } = request {
-                    self.cx.audit_write(sender.principal, client, seq, command);
+                if let Request::Write { client, seq, ref route, command, .. } = request {
+                    self.cx.audit_write((sender.principal, &rights), (client, seq), route, command);
                 }
                 if let Request::Admin { .. } = request {
                     cost += price::ORDER;

@@ -93,7 +93,12 @@ fn push_addressed(
     require(
         bytes.len() * membership.placement.count_shards_seeing(recipients) <= MAX_COPIES_BYTES,
     )?;
-    if rules.covers(principal, &Route::Many(participants.clone()), bytes) {
+    let route = Route::Many(participants.clone());
+    let is_covered = match record {
+        Addressed::Read { .. } => rules.covers_query(principal, &route, bytes),
+        _ => rules.covers(principal, &route, bytes),
+    };
+    if is_covered {
         builder.push_addressed(recipients, &record, &membership.placement, epoch);
     }
     Some(())

@@ -13,7 +13,7 @@ use super::hangup::Hangup;
 use super::{Endpoint, Notice, socket};
 use crate::frame::HEADER_BYTES;
 use crate::handshake::Rejection;
-use crate::tls::{Grant, Holder, Kind};
+use crate::tls::{Grant, Holder};
 
 /// The event loop serves this many clients' sockets itself, which spares them two hand-overs.
 /// A few connections carry a high rate only in large packets, for which threads would not help.
@@ -68,7 +68,8 @@ impl Endpoint {
         self.clients.insert(conn, key);
         self.connections[key].client.tenant = tenant;
         self.tenants.add(tenant, key);
-        let is_confined = matches!(holder, Some(Holder { kind: Kind::Client(Grant::Only(_)), .. }));
+        let is_confined =
+            matches!(holder.as_ref().and_then(|it| it.kind.grant()), Some(Grant::Only(_)));
         self.tenants.set_limit(tenant, is_confined.then_some(self.limits.tenant_bytes));
         if is_confined {
             socket::limit_unsent_bytes(&self.connections[key].stream.socket);

@@ -141,7 +141,7 @@ impl Authority {
         let dns_name = match holder.kind {
             Kind::Node => Some(NODE_DNS_NAME),
             Kind::Gateway => Some(GATEWAY_DNS_NAME),
-            Kind::Admin | Kind::Client(_) => None,
+            Kind::Admin | Kind::Client(_) | Kind::Reader(_) | Kind::Backup => None,
         };
         if let Some(name) = dns_name {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);

@@ -8,7 +8,7 @@ use percent_encoding::{percent_decode_str, utf8_percent_encode};
 
 use super::holder::ESCAPED;
 use super::revocation::{add_line, labelled};
-use super::{Grant, Holder, Kind, TlsError, read};
+use super::{Grant, Holder, TlsError, read};
 
 pub(super) const LABEL: &str = "granted";
 /// Stands for all volumes. Names are percent-encoded, so no volume is written like this.
@@ -34,8 +34,8 @@ impl Grants {
     }
 
     pub fn allow(&self, holder: &Holder) -> bool {
-        match (&holder.kind, self.0.get(&holder.name)) {
-            (Kind::Client(shown), Some(granted)) => granted.covers(shown),
+        match (holder.kind.grant(), self.0.get(&holder.name)) {
+            (Some(shown), Some(granted)) => granted.covers(shown),
             _ => true,
         }
     }
@@ -62,10 +62,10 @@ pub fn record_grant(
     new: &Holder,
     former: Option<&Holder>,
 ) -> Result<bool, TlsError> {
-    let Kind::Client(grant) = &new.kind else { return Ok(false) };
+    let Some(grant) = new.kind.grant() else { return Ok(false) };
     let is_needed = match Grants::of(&read(&folder.join("ca.pem"))?).0.get(&new.name) {
         Some(recorded) => recorded != grant,
-        None => former.is_some_and(|it| matches!(&it.kind, Kind::Client(it) if !grant.covers(it))),
+        None => former.and_then(|it| it.kind.grant()).is_some_and(|it| !grant.covers(it)),
     };
     Ok(is_needed && add_line(folder, |_| Some(line(&new.name, grant)))?)
 }

@@ -1,9 +1,12 @@
 //! What a certificate says of its holder.
 //!
 //! It says so in URI subject alternative names, which any certificate authority can issue: one of
-//! `gridlog:node:NAME`, `gridlog:admin:NAME`, `gridlog:gateway:NAME` and `gridlog:client:NAME`, and
-//! for a client either `gridlog:volumes:all` or any number of `gridlog:volume:NAME`. Names are
-//! percent-encoded.
+//! `gridlog:node:NAME`, `gridlog:admin:NAME`, `gridlog:gateway:NAME`, `gridlog:backup:NAME`,
+//! `gridlog:client:NAME` and `gridlog:reader:NAME`. The last two also have either
+//! `gridlog:volumes:all` or any number of `gridlog:volume:NAME`. Names are percent-encoded.
+//!
+//! A narrower key must have a title of its own. An earlier release then refuses the certificate,
+//! where it might pass over a mere attribute and grant more.
 
 use std::collections::BTreeSet;
 
@@ -30,6 +33,20 @@ pub enum Kind {
     /// May use every volume, and any session on behalf of its owner. It may give no orders.
     Gateway,
     Client(Grant),
+    /// A client that may only read and watch.
+    Reader(Grant),
+    /// May take backups of a serving cluster.
+    Backup,
+}
+
+impl Kind {
+    /// The volumes of a client, whether or not it may write.
+    pub fn grant(&self) -> Option<&Grant> {
+        match self {
+            Kind::Client(grant) | Kind::Reader(grant) => Some(grant),
+            Kind::Node | Kind::Admin | Kind::Gateway | Kind::Backup => None,
+        }
+    }
 }
 
 /// The volumes that a client may use.
@@ -67,6 +84,9 @@ impl Holder {
             Kind::Gateway => Rights::Gateway,
             Kind::Client(Grant::All) => Rights::AllVolumes,
             Kind::Client(Grant::Only(volumes)) => Rights::Volumes(volumes.into()),
+            Kind::Reader(Grant::All) => Rights::ReadOnly(None),
+            Kind::Reader(Grant::Only(volumes)) => Rights::ReadOnly(Some(volumes.into())),
+            Kind::Backup => Rights::Backup,
         };
         Credentials { principal, rights }
     }
@@ -89,11 +109,14 @@ impl Holder {
             }
         }
         let [(key, name)] = titles.try_into().ok()?;
+        let grant = if all { Grant::All } else { Grant::Only(volumes) };
         let kind = match key {
             "node" => Kind::Node,
             "admin" => Kind::Admin,
             "gateway" => Kind::Gateway,
-            "client" => Kind::Client(if all { Grant::All } else { Grant::Only(volumes) }),
+            "client" => Kind::Client(grant),
+            "reader" => Kind::Reader(grant),
+            "backup" => Kind::Backup,
             _ => return None,
         };
         Some(Holder { name, kind })
@@ -101,10 +124,10 @@ impl Holder {
 
     pub(super) fn uris(&self) -> Vec<String> {
         let mut uris = vec![self.title()];
-        match &self.kind {
-            Kind::Node | Kind::Admin | Kind::Gateway => {}
-            Kind::Client(Grant::All) => uris.push(uri("volumes", "all")),
-            Kind::Client(Grant::Only(names)) => {
+        match self.kind.grant() {
+            None => {}
+            Some(Grant::All) => uris.push(uri("volumes", "all")),
+            Some(Grant::Only(names)) => {
                 uris.extend(names.iter().map(|name| uri("volume", name)));
             }
         }
@@ -117,6 +140,8 @@ impl Holder {
             Kind::Admin => "admin",
             Kind::Gateway => "gateway",
             Kind::Client(_) => "client",
+            Kind::Reader(_) => "reader",
+            Kind::Backup => "backup",
         };
         uri(key, &self.name)
     }

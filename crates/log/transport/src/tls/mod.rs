@@ -359,8 +359,8 @@ impl Loaded {
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();
         let (client, server) = (Arc::new(client), Arc::new(server));
-        let granted = match &holder.kind {
-            Kind::Client(Grant::Only(volumes)) => Some(Arc::new(volumes.clone())),
+        let granted = match holder.kind.grant() {
+            Some(Grant::Only(volumes)) => Some(Arc::new(volumes.clone())),
             _ => None,
         };
         Ok(Loaded {

@@ -109,7 +109,8 @@ impl Revoked {
 
     /// Every tenant that a gateway could take one of the names for.
     pub fn tenants(&self) -> Vec<Principal> {
-        let kinds = [Kind::Admin, Kind::Gateway, Kind::Client(Grant::All)];
+        let kinds =
+            [Kind::Admin, Kind::Gateway, Kind::Client(Grant::All), Kind::Reader(Grant::All)];
         let of = |name: &String| kinds.clone().map(|kind| Holder { name: name.clone(), kind });
         self.lists().ever_read.iter().flat_map(of).map(|holder| holder.principal()).collect()
     }

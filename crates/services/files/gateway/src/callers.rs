@@ -65,6 +65,7 @@ pub struct Caller {
     /// From this connection's certificate. Another of the same name may grant other volumes.
     only: Option<Arc<BTreeSet<String>>>,
     is_admin: bool,
+    is_read_only: bool,
     upstream: Arc<Upstream>,
     namespace: Namespace,
     /// Each [`Turn`] holds a clone, so the number of clones says how many calls are unfinished.
@@ -91,7 +92,7 @@ impl Callers {
     }
 
     /// There is no holder without TLS. Returns `None` if it has all the connections that it may,
-    /// which for a node's certificate is none.
+    /// which for a node's certificate or a backup key is none.
     pub fn admit(&self, holder: Option<Holder>) -> Option<Caller> {
         let principal = holder.as_ref().map(Holder::principal).unwrap_or_default();
         let mut upstreams = self.upstreams.lock();
@@ -99,16 +100,22 @@ impl Callers {
             upstreams.entry(principal).or_insert_with(|| (self.connect(principal), Instant::now()));
         *in_use_at = Instant::now();
         let is_admin = holder.as_ref().is_none_or(|holder| holder.kind == Kind::Admin);
-        let only = match holder.map(|holder| holder.kind) {
-            Some(Kind::Client(Grant::Only(volumes))) => Some(Arc::new(volumes)),
-            Some(Kind::Client(Grant::All) | Kind::Gateway | Kind::Admin) | None => None,
-            Some(Kind::Node) => return None,
+        let (grant, is_read_only) = match holder.map(|holder| holder.kind) {
+            Some(Kind::Client(grant)) => (grant, false),
+            Some(Kind::Reader(grant)) => (grant, true),
+            Some(Kind::Gateway | Kind::Admin) | None => (Grant::All, false),
+            Some(Kind::Node | Kind::Backup) => return None,
+        };
+        let only = match grant {
+            Grant::Only(volumes) => Some(Arc::new(volumes)),
+            Grant::All => None,
         };
         let connection = upstream.connections.clone().try_acquire_owned().ok()?;
         Some(Caller {
             namespace: upstream.client.clone().granted_only(only.clone()).into(),
             only,
             is_admin,
+            is_read_only,
             upstream: upstream.clone(),
             turns: Arc::default(),
             advice: Advice::default(),
@@ -173,6 +180,7 @@ impl Caller {
         let only = only.map(Arc::new);
         Caller {
             is_admin: only.is_none(),
+            is_read_only: false,
             namespace: upstream.client.clone().granted_only(only.clone()).into(),
             only,
             upstream,
@@ -184,6 +192,9 @@ impl Caller {
 
     /// The same test that a node puts to a client that comes directly.
     pub fn check(&self, op: Op<'_>) -> Result<(), Failure> {
+        if !op.is_read() {
+            self.check_may_write()?;
+        }
         let is_in_format_4 = || {
             let membership =
                 self.upstream.cluster.as_ref().and_then(|it| it.directory().membership());
@@ -193,6 +204,11 @@ impl Caller {
         let is_permitted =
             self.is_admin || passes(permits_in_format_5) || (passes(permits) && is_in_format_4());
         is_permitted.then_some(()).ok_or(Failure::Denied)
+    }
+
+    /// A read-only caller may send no write.
+    pub fn check_may_write(&self) -> Result<(), Failure> {
+        if self.is_read_only { Err(Failure::Denied) } else { Ok(()) }
     }
 
     /// The only volumes that its certificate covers, unless that covers all.

@@ -112,7 +112,10 @@ async fn serve<Q, A, Work: Future<Output = Result<A, Error>>>(
     let (caller, deadline) = (caller(request), Instant::now() + patience(request));
     let began = Instant::now();
     let count = |error| caller.count(operation, error, began.elapsed());
-    if !gridlog_stream::api::covers(caller.volumes(), stream) {
+    let is_read = matches!(operation, "read" | "info" | "list");
+    if !gridlog_stream::api::covers(caller.volumes(), stream)
+        || (!is_read && caller.check_may_write().is_err())
+    {
         count(Some("denied"));
         return Err(status(Failure::Denied.into()));
     }

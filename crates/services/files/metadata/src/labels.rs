@@ -7,7 +7,7 @@ use gridlog_machine::parts::Labels;
 use strum::VariantNames;
 
 use crate::Namespace;
-use crate::api::{Answer, Error, Kind, Op, is_redirect};
+use crate::api::{Answer, Error, Kind, MAX_TXN_STEPS, Op, is_redirect};
 
 /// For each variant of [`Op`], by its number.
 static OPERATIONS: LazyLock<Vec<Option<&str>>> =
@@ -59,6 +59,22 @@ impl Answer {
     }
 }
 
+/// Describes a command's recursive deletes that pass by the trash. Only deletes and transactions are decoded.
+#[inline]
+fn permanent_recursive_deletes(command: &[u8]) -> Option<String> {
+    Namespace::operation(command).filter(|&name| matches!(name, "delete" | "txn"))?;
+    let steps = crate::api::decode_command(command).ok()?.0.steps().take(MAX_TXN_STEPS as usize);
+    let paths = Vec::from_iter(steps.filter_map(|step| match step.general() {
+        Op::RemoveAll { path, is_permanent: true, .. } => Some(path),
+        _ => None,
+    }));
+    match paths[..] {
+        [] => None,
+        [path] => Some(format!("delete {path} and all in it, permanently")),
+        _ => Some(format!("delete {} subtrees permanently: {}", paths.len(), paths.join(", "))),
+    }
+}
+
 impl Labels for Namespace {
     #[inline]
     fn operation(request: &[u8]) -> Option<&'static str> {
@@ -70,7 +86,7 @@ impl Labels for Namespace {
     }
 
     fn audited(command: &[u8]) -> Option<String> {
-        crate::access::change_of_limits(command)
+        crate::access::change_of_limits(command).or_else(|| permanent_recursive_deletes(command))
     }
 
     fn destroys(command: &[u8]) -> bool {
@@ -98,6 +114,19 @@ impl Labels for Namespace {
 mod tests {
     use super::*;
     use crate::api::{Imported, Redirect, Reply, StepError};
+
+    #[test]
+    fn a_permanent_recursive_delete_is_audited_in_a_transaction_too() {
+        let guard = Default::default();
+        let delete = |path, is_permanent| Op::RemoveAll { path, guard, is_permanent };
+        let audited = |steps: &[Op<'_>]| {
+            Namespace::audited(&codec::encode(&crate::api::Txn::from_iter(steps.to_vec()).op()))
+        };
+        let steps = [delete("/v/a", false), delete("/v/b", true), delete("/v/c", true)];
+        assert_eq!(audited(&steps[..1]), None);
+        assert_eq!(audited(&steps[..2]).unwrap(), "delete /v/b and all in it, permanently");
+        assert_eq!(audited(&steps).unwrap(), "delete 2 subtrees permanently: /v/b, /v/c");
+    }
 
     #[test]
     fn encoded_requests_and_results_have_the_names_that_users_know() {
