@@ -1,6 +1,7 @@
 //! Backups of clusters that are at work, and the clusters that are made from them.
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use gridlog_client::{Cluster, Error, Failure, Namespace, WatchError, admin};
@@ -164,6 +165,68 @@ async fn a_restored_node_that_loses_its_disk_copies_a_peer_or_else_waits() {
     assert_eq!(brief.stat("/acme").await, Err(Error::Failed(Failure::Unavailable)));
 }
 
+/// Rewrites `new.toml` in `folder`.
+fn give_free_ports(folder: &Path, ports: &mut Ports) -> Config {
+    let mut config = Config::load(folder.join("new.toml")).unwrap();
+    for member in std::sync::Arc::make_mut(&mut config.first).nodes.values_mut() {
+        for address in [&mut member.address, &mut member.http] {
+            *address =
+                ports.take().unwrap().replace("127.0.0.1", address.split(':').next().unwrap());
+        }
+    }
+    config.save(folder.join("new.toml")).unwrap();
+    config
+}
+
+/// Alters one byte in each part of a shard, or alters it back.
+fn flip_shard(backup: &Path, shard: ShardId) {
+    let parts = fs::read_dir(backup).unwrap().map(|it| it.unwrap().path()).find(|it| it.is_dir());
+    for part in fs::read_dir(parts.unwrap().join(format!("shard-{shard}"))).unwrap() {
+        let (path, mut bytes) = part.map(|it| (it.path(), fs::read(it.path()).unwrap())).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_host_reads_only_its_own_shards_and_the_hosts_together_restore_one_moment() {
+    let old = Site::new(&Layout { replicas: Some(2), ..sharded(3) }).await;
+    let writers = Writers::start(&old.files).await;
+    writers.advance(5).await;
+    old.move_volume("v0", 0);
+    old.move_volume("v0", 2);
+    crate::moves::wait_until_all_know(&old).await;
+    let steps = writers.steps();
+    old.run("backup --to copy");
+    writers.stop().await;
+    assert!(old.run("restore --from copy --check").contains("any ID from"));
+
+    let (folder, hosts) = (old.dir.path(), ["127.0.0.1", "127.0.0.2", "127.0.0.3"]);
+    fs::write(folder.join("hosts"), hosts.join("\n")).unwrap();
+    old.run("init --hosts hosts --restore copy --lanes 1 --output new.toml --generation 1");
+    let (mut ports, copy) = (Ports::default(), &folder.join("copy"));
+    let config = give_free_ports(folder, &mut ports);
+    let running = hosts.map(|host| {
+        let members = config.first.nodes.values().filter(|it| it.address.starts_with(host));
+        let own = Vec::from_iter(members.filter_map(|it| it.shard));
+        let other = (0..3).map(ShardId).find(|it| !own.contains(it)).expect("it has two of three");
+        let flags = format!("--config new.toml --host {host} --data disks-{host}");
+        flip_shard(copy, own[0]);
+        old.refuses(&format!("restore --from copy {flags}"), "does not match its checksum");
+        [own[0], other].into_iter().for_each(|shard| flip_shard(copy, shard));
+        assert!(old.run(&format!("restore --from copy {flags}")).contains("restore --check"));
+        old.refuses("restore --from copy --check", "does not match its checksum");
+        flip_shard(copy, other);
+        let log = fs::File::create(folder.join(format!("{host}.log"))).unwrap();
+        Process::spawn(gridlog(folder, &format!("host {flags}")), log).unwrap()
+    });
+    let new = Cluster::new(&config).unwrap();
+    admin::wait_ready(&new, LONG).await.unwrap();
+    check_is_a_moment(&Namespace::from(new.client().with_timeout(LONG)), steps).await;
+    old.run("--config new.toml verify");
+    gridlog_cluster::terminate(running.into());
+}
+
 #[tokio::test]
 async fn hosts_restore_their_own_nodes_and_keep_the_kind_of_machine() {
     let old = Site::new(&Layout { machine: Some(stock::KV), ..small() }).await;
@@ -176,15 +239,8 @@ async fn hosts_restore_their_own_nodes_and_keep_the_kind_of_machine() {
     old.run(
         "init --hosts hosts --restore copy --shards 2 --replicas 2 --lanes 1 --output new.toml --generation 1",
     );
-    let (mut config, mut ports) =
-        (Config::load(folder.join("new.toml")).unwrap(), Ports::default());
-    for member in std::sync::Arc::make_mut(&mut config.first).nodes.values_mut() {
-        for address in [&mut member.address, &mut member.http] {
-            *address =
-                ports.take().unwrap().replace("127.0.0.1", address.split(':').next().unwrap());
-        }
-    }
-    config.save(folder.join("new.toml")).unwrap();
+    let mut ports = Ports::default();
+    let config = give_free_ports(folder, &mut ports);
 
     let running = hosts.map(|host| {
         let flags = format!("--config new.toml --host {host} --data disks-{host}");

@@ -1,7 +1,8 @@
-//! A backup and a move of a volume exclude each other, whichever comes first. A move leaves
+//! A backup never spans a move of a volume, whichever comes first. A move leaves
 //! no part of its volume behind.
 
 use std::fs;
+use std::process::Output;
 use std::time::{Duration, Instant};
 
 use gridlog_client::admin;
@@ -57,26 +58,37 @@ pub async fn wait_until_all_know(site: &Site) {
     .await;
 }
 
-async fn assert_a_backup_is_spoiled_by(site: &Site, interruption: impl Future<Output = ()>) {
+/// Holds up a backup's first upload until `interruption` is over.
+async fn back_up_during(
+    site: &Site,
+    flags: &str,
+    interruption: impl Future<Output = ()>,
+) -> (Bucket, Output) {
     let bucket = Bucket::start().await;
-    let mut backup = bucket.reach(site.command("backup --to s3://vault/monday"));
+    let mut backup = bucket.reach(site.command(&format!("backup --to s3://vault/monday {flags}")));
     let backup = tokio::task::spawn_blocking(move || backup.output().unwrap());
     bucket.is_holding.notified().await;
     interruption.await;
     bucket.uploads.add_permits(1 << 20);
-    let ended = backup.await.unwrap();
-    let said = String::from_utf8_lossy(&ended.stderr);
-    assert!(ended.status.code() == Some(1) && said.contains(REFUSAL), "{}: {said}", ended.status);
+    (bucket, backup.await.unwrap())
+}
 
-    let check = bucket.reach(site.command("restore --from s3://vault/monday --check")).output();
-    assert!(String::from_utf8_lossy(&check.unwrap().stderr).contains("never finished"));
+#[tokio::test]
+async fn a_backup_waits_for_a_move_to_end() {
+    let site = with_a_vacant_shard().await;
+    begin_move(&site).await;
+    let mut backup = site.command("backup --to copy --timeout 600").spawn().unwrap();
+    site.run("shard finish");
+    assert!(backup.wait().unwrap().success());
+    let new = Site::restored(site.command("restore --from copy --generation 1"), "--plain").await;
+    assert_eq!(new.files.stat("/v").await.unwrap(), site.files.stat("/v").await.unwrap());
 }
 
 #[tokio::test]
 async fn no_backup_is_taken_until_a_move_has_ended() {
     let site = with_a_vacant_shard().await;
     begin_move(&site).await;
-    site.refuses("backup --to copy", REFUSAL);
+    site.refuses("backup --to copy --timeout 5", REFUSAL);
     site.refuses("restore --from copy --check", "never finished");
     site.run("shard finish");
     wait_until_all_know(&site).await;
@@ -86,14 +98,19 @@ async fn no_backup_is_taken_until_a_move_has_ended() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_backup_fails_if_a_move_begins_meanwhile() {
+async fn a_backup_fails_if_a_move_begins_meanwhile_and_stands_still() {
     let site = with_a_vacant_shard().await;
-    assert_a_backup_is_spoiled_by(&site, begin_move(&site)).await;
+    let (bucket, ended) = back_up_during(&site, "--timeout 10", begin_move(&site)).await;
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(ended.status.code() == Some(1) && said.contains(REFUSAL), "{}: {said}", ended.status);
+
+    let check = bucket.reach(site.command("restore --from s3://vault/monday --check")).output();
+    assert!(String::from_utf8_lossy(&check.unwrap().stderr).contains("never finished"));
 }
 
 /// The placement is then as it was, and a later checkpoint hides the slots that changed it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_backup_fails_if_a_volume_goes_and_comes_back_meanwhile() {
+async fn a_backup_begins_again_if_a_volume_goes_and_comes_back_meanwhile() {
     let site = with_a_vacant_shard().await;
     // The drain has left a checkpoint of one file. A backup would have read all of that before its
     // first upload, and would rightly succeed.
@@ -103,10 +120,16 @@ async fn a_backup_fails_if_a_volume_goes_and_comes_back_meanwhile() {
     eventually("a later checkpoint", || fs::read(&manifest).ok() != before).await;
     let there_and_back = async {
         site.move_volume("v", 1);
+        site.run("create /v/made-elsewhere");
         site.move_volume("v", 0);
         wait_until_all_know(&site).await;
     };
-    assert_a_backup_is_spoiled_by(&site, there_and_back).await;
+    let (bucket, ended) = back_up_during(&site, "--timeout 60", there_and_back).await;
+    assert!(ended.status.success(), "{ended:?}");
+    let restore = bucket.reach(site.command("restore --from s3://vault/monday --generation 1"));
+    let new = Site::restored(restore, "--plain").await;
+    let path = "/v/made-elsewhere";
+    assert_eq!(new.files.stat(path).await.unwrap(), site.files.stat(path).await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

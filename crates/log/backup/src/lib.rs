@@ -11,7 +11,7 @@
 //!
 //! To take a backup, `take` runs a copier from `shard` for each shard. They read from a [`Source`]
 //! and write to a [`Place`], and the [`Manifest`] is written last. To restore one, `restore`
-//! verifies and replays it, and `nodes` makes the new data folders. `generations` checks the
+//! verifies and replays it, or the `share` of it that one host needs, and `nodes` makes the new data folders. `generations` checks the
 //! new cluster's positions, `placement` deals its shards' partitions, and `format_2` and `release_0_1`
 //! convert earlier formats.
 //! `salvage` takes a backup from replicas whose acceptors are gone.
@@ -23,6 +23,7 @@ mod generations;
 mod journal;
 mod lazy_sync;
 mod manifest;
+mod moves;
 mod nodes;
 mod place;
 mod placement;
@@ -31,6 +32,7 @@ mod replay_check;
 mod restore;
 mod salvage;
 mod shard;
+mod share;
 mod source;
 mod take;
 
@@ -187,7 +189,7 @@ pub enum Error {
     #[error("could not copy shard {shard}: {why}; see `gridlog status`")]
     Stalled { shard: ShardId, why: String },
     #[error(
-        "volumes were moving between shards; take the backup again when they have stopped. If no \
+        "volumes were moving between shards, and did not stop in time; take the backup again. If no \
          command is moving them, run `gridlog shard finish` or `gridlog shard cancel`"
     )]
     Moving,

@@ -279,11 +279,15 @@ impl Manifest {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.shards.iter().flat_map(ShardCopy::parts).map(|part| part.bytes).sum()
+        self.shards.iter().map(ShardCopy::size_bytes).sum()
     }
 }
 
 impl ShardCopy {
+    pub fn size_bytes(&self) -> u64 {
+        self.parts().map(|part| part.bytes).sum()
+    }
+
     pub fn parts(&self) -> impl Iterator<Item = &Part> {
         self.files.iter().flat_map(|file| &file.parts).chain(&self.journal)
     }

@@ -10,7 +10,7 @@ use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
 use crate::generations::{Claim, Grounds};
-use crate::restore::{Replayed, Target, check_restores, verify, write_checkpoints};
+use crate::restore::{Replayed, Target, check_restores, find_parts, write_checkpoints};
 use crate::{Error, Manifest, Place, attempt};
 
 /// The folder in which checkpoints are built. They move to their nodes' folders only once all are
@@ -22,8 +22,8 @@ const UNFINISHED_FILE: &str = "unfinished";
 /// Makes a folder `dir/NAME` for each of `members`, which are nodes in `config`. That must be the
 /// configuration of a new cluster that runs `S`, to which [`Manifest::bequeath`] has been applied.
 ///
-/// No node's folder is written unless `S` can restore the backup, every part of it has been verified,
-/// none of the acceptors is known to have run before, and `grounds` hold.
+/// No node's folder is written unless `S` can restore the backup, every part of it is there, those that
+/// `members` need have been verified, none of the acceptors is known to have run before, and `grounds` hold.
 pub async fn restore<S: StateMachine>(
     place: &Place,
     manifest: &Manifest,
@@ -57,9 +57,7 @@ pub async fn restore<S: StateMachine>(
     let checkpoint_of = |member: &Member| scratch.join("nodes").join(&member.name);
     let target = |it: &&Member| Some(Target { shard: it.shard?, folder: checkpoint_of(it) });
     let targets: Vec<_> = members.iter().filter_map(target).collect();
-    // The backup is read once to check it, and again if there are replicas to restore.
-    let passes = if targets.is_empty() { 1 } else { 2 };
-    progress.set_length(passes * manifest.size_bytes());
+    progress.set_length(0);
 
     // The folder is marked before any slow work, or a launcher would start an empty cluster in it.
     let is_new = !dir.exists();
@@ -69,16 +67,17 @@ pub async fn restore<S: StateMachine>(
     let disposable = if earlier.is_some() { &scratch } else { &work };
     discard(disposable)?;
     RealFs::new(&work)?.replace_file(UNFINISHED_FILE, name.as_bytes())?;
-    verify(place, manifest, progress).await.inspect_err(|_| {
+    let replay = async {
+        find_parts(place, manifest).await?;
+        if targets.is_empty() {
+            return Ok(Replayed::default());
+        }
+        write_checkpoints::<S>(place, manifest, config, &targets, &scratch, progress).await
+    };
+    let replayed = replay.await.inspect_err(|_| {
         _ = discard(disposable);
         _ = is_new.then(|| fs::remove_dir(dir));
     })?;
-    let mut replayed = Replayed::default();
-    if !targets.is_empty() {
-        let made =
-            write_checkpoints::<S>(place, manifest, config, &targets, &scratch, progress).await;
-        replayed = made.inspect_err(|_| _ = discard(disposable))?;
-    }
     // A configuration that was made for this attempt is not used again.
     let disposable = if matches!(grounds, Grounds::Reserved(_)) { &work } else { &scratch };
     claim.record().await.inspect_err(|_| _ = discard(disposable))?;

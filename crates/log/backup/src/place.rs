@@ -211,17 +211,31 @@ impl Place {
     /// Reads a part, and fails unless its size and checksum match.
     pub(crate) async fn get_part(&self, part: &Part) -> Result<Bytes, Error> {
         let name = self.name_of(&part.name);
-        let fault = match self.get(&part.name).await? {
-            None => return Err(Error::Missing(name)),
-            Some(bytes) if bytes.len() as u64 != part.bytes => {
-                format!("has {} bytes, and should have {}", bytes.len(), part.bytes)
+        let Some(bytes) = self.get(&part.name).await? else { return Err(Error::Missing(name)) };
+        self.compare_size(part, bytes.len() as u64)?;
+        match checksum(&bytes) == part.checksum {
+            true => Ok(bytes),
+            false => Err(Error::Damaged { name, fault: "does not match its checksum".into() }),
+        }
+    }
+
+    /// Fails unless the part is there and has the right size. It is not read.
+    pub(crate) async fn find_part(&self, part: &Part) -> Result<(), Error> {
+        match self.store.head(&part.name.as_str().into()).await {
+            Ok(object) => self.compare_size(part, object.size),
+            Err(cause) if bucket::is_missing_object(&cause) => {
+                Err(Error::Missing(self.name_of(&part.name)))
             }
-            Some(bytes) if checksum(&bytes) != part.checksum => {
-                "does not match its checksum".into()
-            }
-            Some(bytes) => return Ok(bytes),
-        };
-        Err(Error::Damaged { name, fault })
+            Err(cause) => Err(failed(&self.name, cause)),
+        }
+    }
+
+    fn compare_size(&self, part: &Part, bytes: u64) -> Result<(), Error> {
+        if bytes == part.bytes {
+            return Ok(());
+        }
+        let fault = format!("has {bytes} bytes, and should have {}", part.bytes);
+        Err(Error::Damaged { name: self.name_of(&part.name), fault })
     }
 
     /// Deletes an object and ignores failure. A leftover object is harmless, and credentials for

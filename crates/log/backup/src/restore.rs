@@ -28,9 +28,12 @@ use crate::lazy_sync::{LazyFs, Syncer};
 use crate::manifest::ShardCopy;
 use crate::place::Part;
 use crate::replay_check::ReplayCheck;
+use crate::share::owners_of;
 use crate::{Error, Manifest, Place, Uneven, format_2, release_0_1};
 
 const PARTS_AT_ONCE: usize = 8;
+/// A part that is only looked for takes no memory.
+const SIZES_AT_ONCE: usize = 64;
 /// Each lane has a copy of the session table.
 const MOST_LANES: usize = 32;
 /// Lanes are unevenly busy, so the cores are kept busy only if there are more lanes than cores.
@@ -47,6 +50,8 @@ pub struct Replayed {
     pub last_position: Option<Position>,
     /// The commands below that which were undecided, with their widths. It has none of their IDs either.
     pub undecided: BTreeMap<Position, u32>,
+    /// Whether some shards were not replayed, so that `undecided` may lack theirs.
+    pub is_partial: bool,
 }
 
 /// Says which format a part should have.
@@ -69,11 +74,7 @@ pub async fn verify(
         true => |_| release_0_1::JOURNAL,
         false => format_2::format_of,
     };
-    // Older backups have files that do not say whose they are.
-    let snapshot: FormatOf = |bytes| match SNAPSHOT_FORMAT_2.split(bytes) {
-        Ok(_) => SNAPSHOT_FORMAT_2,
-        Err(_) => SNAPSHOT_FORMAT,
-    };
+    let snapshot: FormatOf = snapshot_format;
     let parts = manifest.shards.iter().flat_map(|shard| {
         let files = shard.files.iter().flat_map(|file| file.parts.iter().enumerate());
         let files = files.map(|(index, part)| (part, (index == 0).then_some(snapshot)));
@@ -87,6 +88,20 @@ pub async fn verify(
             .map_or(Ok(()), |it| it.split(&bytes).map(drop).map_err(|bad| fault(place, part, bad)))
     };
     stream::iter(parts).map(check).buffered(PARTS_AT_ONCE).try_collect().await
+}
+
+/// Older backups have files that do not say whose they are.
+fn snapshot_format(bytes: &[u8]) -> Format {
+    match SNAPSHOT_FORMAT_2.split(bytes) {
+        Ok(_) => SNAPSHOT_FORMAT_2,
+        Err(_) => SNAPSHOT_FORMAT,
+    }
+}
+
+/// Names the first part that is missing or has the wrong size, and reads none.
+pub(crate) async fn find_parts(place: &Place, manifest: &Manifest) -> Result<(), Error> {
+    let parts = stream::iter(manifest.shards.iter().flat_map(ShardCopy::parts));
+    parts.map(|part| place.find_part(part)).buffered(SIZES_AT_ONCE).try_collect().await
 }
 
 /// Writes the checkpoints of `targets`, which are replicas in `config`. It holds one of the old
@@ -129,8 +144,8 @@ pub async fn check<S: StateMachine>(
     progress: &ProgressBar,
 ) -> Result<Replayed, Error> {
     check_restores::<S>(manifest)?;
-    progress.set_length(2 * manifest.size_bytes());
-    verify(place, manifest, progress).await?;
+    progress.set_length(0);
+    find_parts(place, manifest).await?;
     write_checkpoints::<S>(place, manifest, &manifest.config(), &[], scratch, progress).await
 }
 
@@ -157,7 +172,7 @@ pub async fn check_volumes<S: StateMachine>(
     let owners = &owners.unwrap_or_else(|| manifest.membership().placement.map);
     let replay = Replay { place, manifest, old: &manifest.config(), lanes: 1, progress };
     for copy in manifest.shards.iter().filter(|copy| unproven.contains(&copy.shard)) {
-        progress.inc_length(copy.parts().map(|part| part.bytes).sum());
+        progress.inc_length(copy.size_bytes());
         if load::<S, _>(replay, copy, files.clone()).await?.snapshots(owners).is_none() {
             return Err(Error::LacksVolumes(copy.shard));
         }
@@ -178,7 +193,8 @@ pub struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    /// Replays each old shard in the empty folder `scratch`, and hands out its partitions.
+    /// Replays each old shard that the recipients need in the empty folder `scratch`, and hands out
+    /// its partitions. Each part is verified as it is read.
     pub async fn onto<S: StateMachine, F: Fs>(
         self,
         mut recipients: Recipients<F>,
@@ -193,12 +209,20 @@ impl Replay<'_> {
             snapshot
         };
         let (mut unfinished, mut undecided) = (Unfinished::default(), BTreeMap::new());
-        for copy in &manifest.shards {
+        let share = manifest.share(|id| recipients.wants(id));
+        let is_partial = share.len() < manifest.shards.len();
+        self.progress.inc_length(share.iter().map(|copy| copy.size_bytes()).sum());
+        for copy in &share {
             let files = scratch.folder(&copy.shard.to_string())?;
             let source_shard = load::<S, F>(self, copy, files.clone()).await?;
             let at = source_shard.global();
             let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
             check_whole(place, manifest, owners, copy.shard, at.slot())?;
+            // The share was chosen by the manifest's placement, and this one is the log's.
+            let is_in_share = |shard: &ShardId| share.iter().any(|copy| copy.shard == *shard);
+            if is_partial && !owners_of(owners, |id| recipients.wants(id)).iter().all(is_in_share) {
+                return Err(incoherent(place, "has another placement than its manifest".into()));
+            }
             let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
             let snapshots =
                 source_shard.snapshots(owners).ok_or_else(lacking)?.map(&mut reconciled);
@@ -224,7 +248,7 @@ impl Replay<'_> {
         let last_position = manifest.uneven.is_none().then(|| global.last_position());
         recipients.finish(global, manifest.slot)?;
         let disputed = repairs.map(Repairs::into_report).unwrap_or_default();
-        Ok(Replayed { disputed, last_position, undecided })
+        Ok(Replayed { disputed, last_position, undecided, is_partial })
     }
 
     /// Replays an uneven backup beforehand to compare its shards, and once more if they disagree. Gives
@@ -291,19 +315,22 @@ async fn load<S: StateMachine, F: Fs>(
         SourceShard::new(scratch, &setup, copy.files.iter().map(|file| file.info).collect());
     let mut parts = pin!(fetch(place, copy.files.iter().flat_map(|file| &file.parts)));
     while let Some((part, bytes)) = parts.try_next().await? {
+        if copy.files.iter().any(|file| file.parts.first() == Some(part)) {
+            snapshot_format(&bytes).split(&bytes).map_err(|bad| fault(place, part, bad))?;
+        }
         source_shard.receive(&bytes)?;
         progress.inc(part.bytes);
     }
+    let first = pin!(fetch(place, copy.journal.iter().take(1))).try_next().await?;
     if let Some(upgrade) = upgrade {
         upgrade.checkpoint(&mut source_shard, &setup.first)?;
-    } else if let Some(part) = copy.journal.first()
-        && format_2::is_format_of(&place.get_part(part).await?)
-    {
+    } else if first.as_ref().is_some_and(|(_, bytes)| format_2::is_format_of(bytes)) {
         let genesis = GlobalState::genesis(&setup.first).under_format_2();
         source_shard.upgrade_manifest(genesis, GlobalState::under_format_2)?;
     }
     source_shard.load()?;
-    let mut parts = pin!(fetch(place, copy.journal.iter()).peekable());
+    let later = fetch(place, copy.journal.iter().skip(1));
+    let mut parts = pin!(stream::iter(first.map(Ok)).chain(later).peekable());
     let (mut stretch, mut stretch_bytes) = (Vec::new(), 0);
     let is_other_version = old.machine.version() != S::VERSION;
     let mut check = ReplayCheck::new(copy, is_other_version && !manifest.is_any_state_accepted);

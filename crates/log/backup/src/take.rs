@@ -13,6 +13,7 @@ use gridlog_protocol::{LogId, Membership, PartitionId, Role, Slot};
 use indicatif::ProgressBar;
 
 use crate::manifest::ShardCopy;
+use crate::moves::wait_until_settled;
 use crate::shard::{Copier, LaterFiles, PAUSE, Shared};
 use crate::source::Remote;
 use crate::{Error, Manifest, Place, Source};
@@ -74,7 +75,7 @@ impl<'a> Plan<'a> {
 }
 
 /// Copies the cluster, with every write that was acknowledged before this was called. It gives up
-/// on a shard from which nothing has come for `patience`.
+/// on a shard from which nothing has come for `patience`, and on a move that makes no progress for as long.
 pub async fn take(
     config: &Config,
     cluster: &ClusterWith<impl Routes>,
@@ -86,12 +87,30 @@ pub async fn take(
     check_machine(config, cluster).await?;
     let client = cluster.client().with_timeout(patience).into();
     let source = Remote { cluster, client, last_membership: None };
-    let (id, began) = (rand::random(), SystemTime::now());
+    let began = SystemTime::now();
     // The built-in machines change by the log's format, and never get another version.
     if ![stock::METADATA, stock::KV, stock::STREAM].contains(&config.machine) {
         _ = tokio::time::timeout(3 * admin::PATIENCE, wait_for_state_hashes(&source)).await;
     }
-    take_from(&source, Plan { id, began, config, place, patience, progress }).await
+    place.check_empty().await?;
+    let mut last_epoch = None;
+    loop {
+        let epoch = wait_until_settled(&source, patience).await?;
+        // Only a move that has ended since the last attempt is a reason for another.
+        if last_epoch.replace(epoch) >= Some(epoch) {
+            return Err(Error::Moving);
+        }
+        let plan = Plan { id: rand::random(), began, config, place, patience, progress };
+        let folder = format!("{}/", plan.id_in_hex());
+        match copy_present(&source, plan).await {
+            Err(Error::Moving) => progress.reset(),
+            outcome => return outcome,
+        }
+        progress.set_length(0);
+        for name in place.names().await?.iter().filter(|name| name.starts_with(&folder)) {
+            place.discard(name).await;
+        }
+    }
 }
 
 /// Waits until the replicas have hashed a state that has every write so far. If the writers have
@@ -108,9 +127,13 @@ async fn wait_for_state_hashes(source: &Remote<'_>) -> Result<(), Error> {
     }
 }
 
-/// As [`take`], but with no network, clock or randomness of its own.
+/// As [`take`], but with no network, clock or randomness of its own. It does not wait for a move.
 pub async fn take_from(source: &impl Source, plan: Plan<'_>) -> Result<Manifest, Error> {
     plan.place.check_empty().await?;
+    copy_present(source, plan).await
+}
+
+async fn copy_present(source: &impl Source, plan: Plan<'_>) -> Result<Manifest, Error> {
     // The slot must be at least 1. A cluster restored at slot 0 would have no trimmed prefix, so a
     // replica with an empty disk would think itself up to date and serve an empty state.
     let present = present(source.reader()).await?.max(Slot(1));

@@ -27,7 +27,7 @@ pub struct Args {
     /// A new or empty folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     to: String,
-    /// Give up once a shard has given nothing, or a bucket has taken nothing, for this long
+    /// Give up once a shard has given nothing, a bucket has taken nothing, or a move has stood still, for this long
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     timeout: Duration,
     /// Copy what the running replicas have, without any acceptor or leader. This is for a cluster

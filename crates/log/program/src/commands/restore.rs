@@ -3,8 +3,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use gridlog_backup::{
-    Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Placeholder, Reservation,
-    check_made_for, check_noted, latest_known_generation, verify,
+    Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Placeholder, Replayed,
+    Reservation, check_made_for, check_noted, latest_known_generation, verify,
 };
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
@@ -19,8 +19,8 @@ use crate::{escape, naming};
 ///
 /// With --dir, makes a folder for `gridlog up`. It has the original's layout and TLS, except where
 /// flags say otherwise. For real machines, first run `gridlog init --restore PLACE`. Both need
-/// --generation. Then on each host run this with --data, and `gridlog host` without --format. The
-/// whole backup is checked before anything is written.
+/// --generation. Then on each host run this with --data, and `gridlog host` without --format. A
+/// host reads only the shards that its replicas need, and checks them before anything is written.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("into").required(true))]
 pub struct Args {
@@ -246,15 +246,8 @@ impl Backup {
         let restore = machines.find(config.machine)?.restore;
         let replayed = restore(place, manifest, config, members, dir, grounds, &bar).await?;
         let first_new = config.generation().first_position();
-        if let Some(last) = replayed.last_position.filter(|last| last.0 + 1 < first_new.0) {
-            say!(
-                "any ID from {} to {} was given out after the backup",
-                last.0 + 1,
-                first_new.0 - 1
-            )?;
-            for (first, &width) in &replayed.undecided {
-                say!("so was any from {} to {}", first.0, first.0 + u64::from(width) - 1)?;
-            }
+        if replayed.last_position.is_some_and(|last| last.0 + 1 < first_new.0) {
+            print_lost_ids(&replayed, &format!("to {}", first_new.0 - 1))?;
         }
         warn_of_disputes(replayed.disputed)
     }
@@ -275,9 +268,24 @@ impl Backup {
         let failed =
             || format!("a trial restore of {place} in {} failed", scratch.path().display());
         let checked = (machine.check)(place, manifest, scratch.path(), bar).await;
-        warn_of_disputes(checked.with_context(failed)?.disputed)?;
+        let replayed = checked.with_context(failed)?;
+        print_lost_ids(&replayed, "until the new cluster's generation begins")?;
+        warn_of_disputes(replayed.disputed)?;
         Ok(say!("{place} is a whole backup of slot {}", manifest.slot)?)
     }
+}
+
+/// Prints the IDs of the files that a restore undoes. `end` says where the last range ends.
+fn print_lost_ids(replayed: &Replayed, end: &str) -> anyhow::Result<()> {
+    let Some(last) = replayed.last_position else { return Ok(()) };
+    say!("any ID from {} {end} was given out after the backup", last.0 + 1)?;
+    for (first, &width) in &replayed.undecided {
+        say!("so was any from {} to {}", first.0, first.0 + u64::from(width) - 1)?;
+    }
+    if replayed.is_partial {
+        say!("other shards may have more such ranges, and `restore --check` prints them all")?;
+    }
+    Ok(())
 }
 
 fn warn_of_disputes(disputed: Disputed) -> anyhow::Result<()> {

@@ -11,7 +11,9 @@ use std::thread;
 
 use gridlog_execution::{GlobalState, Snapshot, Summing};
 use gridlog_protocol::wire::catch_up::FileId;
-use gridlog_protocol::{ClusterId, Generation, Membership, ShardId, Slot, StateMachine};
+use gridlog_protocol::{
+    ClusterId, Generation, Membership, PartitionId, ShardId, Slot, StateMachine,
+};
 use gridlog_storage::checkpoint::{Files, Floors, Manifest, Owner, bundle_of};
 use gridlog_storage::fs::Reader;
 use gridlog_storage::{File, Fs};
@@ -67,6 +69,12 @@ impl<F: Fs> Recipients<F> {
         Recipients { threads, ..self }
     }
 
+    /// Whether [`give`](Self::give) has any use for this partition.
+    pub fn wants(&self, partition: PartitionId) -> bool {
+        self.replicas.is_empty()
+            || self.replicas.contains_key(&self.first.placement.shard_of(partition))
+    }
+
     /// Writes each partition for those replicas of its new shard that are among the recipients. Its
     /// undecided transactions are aborted first.
     pub fn give<S: StateMachine>(
@@ -76,7 +84,7 @@ impl<F: Fs> Recipients<F> {
         let mut wanted = Vec::new();
         for mut snapshot in snapshots {
             let shard = self.first.placement.shard_of(snapshot.partition());
-            if self.replicas.is_empty() || self.replicas.contains_key(&shard) {
+            if self.wants(snapshot.partition()) {
                 snapshot.abort_undecided();
                 snapshot.leave_log();
                 self.floors.entry(shard).or_default().insert(snapshot.partition(), snapshot.slot());
