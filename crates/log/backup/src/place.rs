@@ -1,6 +1,7 @@
 //! Where a backup is stored: a folder or an S3 bucket. It holds small objects, each of which is
 //! written and read whole.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -219,15 +220,10 @@ impl Place {
         }
     }
 
-    /// Fails unless the part is there and has the right size. It is not read.
-    pub(crate) async fn find_part(&self, part: &Part) -> Result<(), Error> {
-        match self.store.head(&part.name.as_str().into()).await {
-            Ok(object) => self.compare_size(part, object.size),
-            Err(cause) if bucket::is_missing_object(&cause) => {
-                Err(Error::Missing(self.name_of(&part.name)))
-            }
-            Err(cause) => Err(failed(&self.name, cause)),
-        }
+    /// The size of each object, by its name.
+    pub(crate) async fn sizes(&self) -> Result<BTreeMap<String, u64>, Error> {
+        let sizes = self.store.list(None).map_ok(|it| (it.location.to_string(), it.size));
+        sizes.try_collect().await.map_err(|cause| failed(&self.name, cause))
     }
 
     fn compare_size(&self, part: &Part, bytes: u64) -> Result<(), Error> {

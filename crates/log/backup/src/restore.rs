@@ -32,8 +32,6 @@ use crate::share::owners_of;
 use crate::{Error, Manifest, Place, Uneven, format_2, release_0_1};
 
 const PARTS_AT_ONCE: usize = 8;
-/// A part that is only looked for takes no memory.
-const SIZES_AT_ONCE: usize = 64;
 /// Each lane has a copy of the session table.
 const MOST_LANES: usize = 32;
 /// Lanes are unevenly busy, so the cores are kept busy only if there are more lanes than cores.
@@ -98,10 +96,13 @@ fn snapshot_format(bytes: &[u8]) -> Format {
     }
 }
 
-/// Names the first part that is missing or has the wrong size, and reads none.
+/// Names the first part that is missing or has the wrong size. It reads only those that a listing
+/// does not vouch for, which is all of them if the credentials may not list.
 pub(crate) async fn find_parts(place: &Place, manifest: &Manifest) -> Result<(), Error> {
-    let parts = stream::iter(manifest.shards.iter().flat_map(ShardCopy::parts));
-    parts.map(|part| place.find_part(part)).buffered(SIZES_AT_ONCE).try_collect().await
+    let sizes = place.sizes().await.unwrap_or_default();
+    let parts = manifest.shards.iter().flat_map(ShardCopy::parts);
+    let doubted = parts.filter(|part| sizes.get(&part.name) != Some(&part.bytes));
+    fetch(place, doubted).map_ok(drop).try_collect().await
 }
 
 /// Writes the checkpoints of `targets`, which are replicas in `config`. It holds one of the old
