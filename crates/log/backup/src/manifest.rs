@@ -9,8 +9,8 @@ use gridlog_protocol::membership::{Healing, HealingDelays};
 use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
-    ClusterSettings, Draft, Generation, LogFormat, MachineId, MachineMismatch, Membership, ShardId,
-    ShardMap, Slot, codec, log_format,
+    ClusterSettings, Draft, Generation, LogFormat, MachineId, MachineMismatch, Membership,
+    Placement, ShardId, ShardMap, Slot, codec, log_format,
 };
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
@@ -226,6 +226,13 @@ impl Manifest {
         Membership { copies: first.copies, healing, ..recorded.upgrade() }
     }
 
+    /// The placement of that membership, and the slot from which it holds.
+    pub(crate) fn placement(&self) -> (Slot, Placement) {
+        let recorded = self.membership.clone().map(format_2::Membership::upgrade);
+        let Membership { since, placement, .. } = recorded.unwrap_or_else(|| self.membership());
+        (since, placement)
+    }
+
     /// The generation of the cluster that was copied.
     pub fn generation(&self) -> Generation {
         self.config().generation()
@@ -271,7 +278,7 @@ impl Manifest {
     /// of membership, and those to which a move was under way. The latter are copied to the end of
     /// their journals, whether or not they had saved earlier moves.
     pub fn unproven_shards(&self) -> BTreeSet<ShardId> {
-        let Membership { since, placement, .. } = self.membership();
+        let (since, placement) = self.placement();
         let followers = placement.followers();
         let shards = self.shards.iter().map(|copy| copy.shard);
         shards.filter(|shard| self.end_of(*shard) < since || followers.contains(shard)).collect()

@@ -23,7 +23,8 @@ impl Manifest {
         if !self.has_independent_shards() {
             return self.shards.iter().collect();
         }
-        let owners = owners_of(&self.membership().placement.map, is_wanted);
+        let (_, placement) = self.placement();
+        let owners = owners_of(&placement.map, is_wanted);
         let own = Vec::from_iter(self.shards.iter().filter(|copy| owners.contains(&copy.shard)));
         let smallest = self.shards.iter().min_by_key(|copy| copy.size_bytes());
         if own.is_empty() { Vec::from_iter(smallest) } else { own }
