@@ -17,6 +17,7 @@ It does not cover two parts of the bug:
 
 - **A reverted leader's machine that is rebooted with its column.** Here the disks hold two values for one slot and ballot, which no harmless run has. We had thought that nothing shows which is right. But the wrong one is on the machine of the ballot's leader.
   That part was fixed, as [power-cut-keeps-a-second-value](bugs/power-cut-keeps-a-second-value.md).
+  It needs a holder of the true value to answer. If none does, a lone vote on the leader's machine looks the same with and without a revert, and without one it may be the last copy of a chosen value.
 - **A survivor that saw the lost future, and does not echo it.** It has restarted since, or has completed fewer than two round trips. Pulses on disk would catch some of those runs, at the price of writes on the path of every vote.
   That is more detection of a fault that stays undetectable, so we left it. The same goes for a hypervisor's count of restores, which not all offer.
 

@@ -22,11 +22,13 @@ No message changes, since any acceptor answers a request for a listing. Without 
 - *Naming the other columns' acceptors in `Admit`.* That was the first design. It needs a new format, and the acceptor would copy all their votes.
 - *Waiting until every other column has enough voters, or has answered in full.* After a zone is lost and the power is cut, each column has a dead acceptor and two that were vouched for. Each would wait for the other for ever.
   So the question ends after one silence, and a plain power cut still recovers if the columns cannot reach each other.
+- *Insisting on a vote once another column has listed it.* That was the first version. An independent review let listings pass between the columns but not votes, as a link that drops large packets would, and a column then stayed out for good.
+  An attempt that follows a failed one now does without the other columns. The review also ran 399 random scripts of power cuts with no revert, of which 250 fetched from another column, and none lost a write.
 
 **What remains.** If no holder of the true value answers, the second value stays. That is the limit of every revert: the machine meets only peers that cannot tell.
 A machine whose nodes have different hosts in the membership is known as one only once the leader has found its aliases.
 
-**Cost.** After a power cut, the acceptors on the leader's machine fetch and compare their votes above the committed slot, as they do after any other restart. A vote that only that machine has costs one listing from each other column.
+**Cost.** After a power cut, the acceptors on the leader's machine fetch and compare their votes above the committed slot, as they do after any other restart. A vote that only that machine has costs one listing from each other column, or one timeout if a column is silent.
 
 **Tests.** Three scripts in `reverting.rs`, each of which fails without the fix. The simulator's `--reverts` ends some runs with a power cut of every node, but 120 of its seeds did not show the bug. The model's `reverted-leader-power-cut-3x1q2` now includes a revert that nobody notices, and fails without
 `LeadersMachineComesLast`. The model does not have the third rule.

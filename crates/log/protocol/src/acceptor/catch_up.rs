@@ -51,6 +51,8 @@ pub(super) struct CatchUp {
     vote_bytes: Option<usize>,
     /// How many attempts in a row have failed before this one.
     failures: u32,
+    /// This attempt or one of those has wanted another column's vote. No later one depends on that column.
+    has_wanted_other_column: bool,
     /// When the first of those began, or any has last brought something new.
     pub advanced: Time,
 }
@@ -70,6 +72,7 @@ impl CatchUp {
     pub fn new(goal: Goal, from: Slot, failed: Option<CatchUp>, cx: &mut Context) -> CatchUp {
         let failures = failed.as_ref().map_or(0, |it| it.failures.saturating_add(1));
         let advanced = failed.as_ref().map_or(cx.now, |it| it.advanced);
+        let has_wanted_other_column = failed.as_ref().is_some_and(|it| it.has_wanted_other_column);
         let mut download = failed.map_or(Download::new(Role::Acceptor, None), |it| it.download);
         download.clear();
         let stage = Stage::Surveying(goal.survey(from, cx));
@@ -80,6 +83,7 @@ impl CatchUp {
             comparing: BTreeMap::new(),
             vote_bytes: None,
             failures,
+            has_wanted_other_column,
             advanced,
         }
     }
@@ -186,7 +190,8 @@ impl CatchUp {
             let mut sighted = std::mem::take(&mut survey.highest);
             ledger.retract_unchecked(|slot| slot <= covered && !sighted.contains_key(&slot));
             let lacks_voters = matches!(self.goal, Goal::Rejoin { .. }) && covered < Slot::MAX;
-            let check = lacks_voters.then(|| CrossCheck::begin(&sighted, ledger, cx)).flatten();
+            let may_ask = lacks_voters && !self.has_wanted_other_column;
+            let check = may_ask.then(|| CrossCheck::begin(&sighted, ledger, cx)).flatten();
             let neighbours = leaders_beside(cx.me, &cx.membership);
             sighted.retain(|_, Sighting { vote, holder, is_doubted, .. }| {
                 let knows_better = survey.is_voter(*holder)
@@ -202,6 +207,7 @@ impl CatchUp {
         }
         if let Stage::CrossChecking(check, wanted) = &mut self.stage {
             let (found, trimmed) = check.poll(cx)?;
+            self.has_wanted_other_column = !found.is_empty();
             ledger.advance(Progress { committed: trimmed, trimmed }, cx);
             let wanted = std::mem::take(wanted).into_iter().chain(found).collect();
             self.begin_download(wanted);

@@ -94,18 +94,20 @@ fn after_a_power_cut_a_second_value_gives_way_to_the_one_that_another_column_cho
 }
 
 #[test]
-fn a_column_rejoins_after_a_power_cut_though_it_cannot_ask_the_other_about_a_lone_vote() {
-    let mut c = Cluster::new(Shape { leader_has_an_acceptor: true, ..GRID });
-    c.lose("p > a1,a2 Accept");
-    let (_, vote) = c.propose("x");
-    c.value_at("r1", vote.slot);
-    c.node("a1").disk.write(Record::Vote(vote));
-    c.heal();
-    c.lose("a1,a2 > a3,a4");
-    ["a1", "a2", "a3", "a4"].into_iter().for_each(|node| c.start(node));
-    c.run_until("the first column votes", |c| c.is_voter("a1") && c.is_voter("a2"));
-    assert!(!c.sent("a1 > a3 List").is_empty());
-    assert_eq!(c.contents(), "x");
+fn a_column_rejoins_after_a_power_cut_though_the_other_gives_it_nothing_about_a_lone_vote() {
+    for lost in ["a1,a2 > a3,a4", "a3,a4 > a1,a2 Votes"] {
+        let mut c = Cluster::new(Shape { leader_has_an_acceptor: true, ..GRID });
+        c.lose("p > a1,a2 Accept");
+        let (_, vote) = c.propose("x");
+        c.value_at("r1", vote.slot);
+        c.node("a1").disk.write(Record::Vote(vote));
+        c.heal();
+        c.lose(lost);
+        ["a1", "a2", "a3", "a4"].into_iter().for_each(|node| c.start(node));
+        c.run_until("the first column votes", |c| c.is_voter("a1") && c.is_voter("a2"));
+        assert!(!c.sent("a1 > a3 List").is_empty());
+        assert_eq!(c.contents(), "x");
+    }
 }
 
 /// `a3` is cut off, and `a1` gets a snapshot. `a1` then stays paused, or else chooses a write with `a2`
