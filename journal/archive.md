@@ -24,6 +24,9 @@ A backup key may not, and its writes still wait.
 
 **Each kind has its own title in the certificate.** Release 0.3.0 refuses a title that it does not know.
 
+**Every recursive delete is recorded.** We first recorded only those with `permanent`. An independent review showed that a plain one is just as permanent in a volume with no trash, which is the default.
+It also restored 16 backups host by host, across moves, salvages and other counts of shards, and tried both keys directly, through a sidecar and through a gateway. It found no loss and no escape.
+
 **The audit record has a bound for tenants.** Until now only administrators could send a write that is always recorded. A tenant can send permanent deletes as fast as any others, and would fill a batcher's disk.
 Refusing them beyond some rate would break programs that work today. So each batcher records 10,000 an hour for each name, and says when it stops. A recursive delete without the flag `permanent` is
 not recorded, although it is just as final in a volume without a trash: a batcher cannot know whether there is one.

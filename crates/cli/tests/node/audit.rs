@@ -83,7 +83,7 @@ async fn each_delete_of_a_volume_is_recorded_however_many_other_orders_came_befo
 }
 
 #[tokio::test]
-async fn a_permanent_recursive_delete_is_recorded_at_any_depth_and_by_any_key() {
+async fn a_recursive_delete_is_recorded_at_any_depth_and_by_any_key() {
     let site = Site::serving(&Layout { tls: true, ..small() }).await;
     for line in [
         "certs client shop --volume shop",
@@ -97,9 +97,13 @@ async fn a_permanent_recursive_delete_is_recorded_at_any_depth_and_by_any_key() 
     ] {
         site.run(line);
     }
-    for (by, path) in [("admin", "/shop/a/b"), ("shop", "/shop/a"), ("shop", "/shop/leased")] {
-        let record = format!("{by} write delete {path} and all in it, permanently: asked");
+    for (by, path) in [
+        ("admin", "/shop/plain"),
+        ("admin", "/shop/a/b"),
+        ("shop", "/shop/a"),
+        ("shop", "/shop/leased"),
+    ] {
+        let record = format!("{by} write delete {path} and all in it: asked");
         eventually(|| trail(&site).contains(&record));
     }
-    assert!(!trail(&site).iter().any(|it| it.contains("/shop/plain")));
 }

@@ -57,7 +57,7 @@ impl Signature {
 impl Holder {
     /// Whether it may show its key to the sidecars of other hosts.
     pub fn calls_every_sidecar(&self) -> bool {
-        matches!(self.kind, Kind::Admin | Kind::Node)
+        matches!(self.kind, Kind::Admin | Kind::Node | Kind::Backup)
     }
 }
 

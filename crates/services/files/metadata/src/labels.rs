@@ -59,19 +59,20 @@ impl Answer {
     }
 }
 
-/// Describes a command's recursive deletes that pass by the trash. Only deletes and transactions are decoded.
+/// Describes a command's recursive deletes. A batcher cannot tell which go to a trash, so all count.
+/// Only deletes and transactions are decoded.
 #[inline]
-fn permanent_recursive_deletes(command: &[u8]) -> Option<String> {
+fn recursive_deletes(command: &[u8]) -> Option<String> {
     Namespace::operation(command).filter(|&name| matches!(name, "delete" | "txn"))?;
     let steps = crate::api::decode_command(command).ok()?.0.steps().take(MAX_TXN_STEPS as usize);
     let paths = Vec::from_iter(steps.filter_map(|step| match step.general() {
-        Op::RemoveAll { path, is_permanent: true, .. } => Some(path),
+        Op::RemoveAll { path, .. } => Some(path),
         _ => None,
     }));
     match paths[..] {
         [] => None,
-        [path] => Some(format!("delete {path} and all in it, permanently")),
-        _ => Some(format!("delete {} subtrees permanently: {}", paths.len(), paths.join(", "))),
+        [path] => Some(format!("delete {path} and all in it")),
+        _ => Some(format!("delete {} subtrees: {}", paths.len(), paths.join(", "))),
     }
 }
 
@@ -86,7 +87,7 @@ impl Labels for Namespace {
     }
 
     fn audited(command: &[u8]) -> Option<String> {
-        crate::access::change_of_limits(command).or_else(|| permanent_recursive_deletes(command))
+        crate::access::change_of_limits(command).or_else(|| recursive_deletes(command))
     }
 
     fn destroys(command: &[u8]) -> bool {
@@ -116,16 +117,17 @@ mod tests {
     use crate::api::{Imported, Redirect, Reply, StepError};
 
     #[test]
-    fn a_permanent_recursive_delete_is_audited_in_a_transaction_too() {
+    fn a_recursive_delete_is_audited_in_a_transaction_too() {
         let guard = Default::default();
         let delete = |path, is_permanent| Op::RemoveAll { path, guard, is_permanent };
         let audited = |steps: &[Op<'_>]| {
             Namespace::audited(&codec::encode(&crate::api::Txn::from_iter(steps.to_vec()).op()))
         };
-        let steps = [delete("/v/a", false), delete("/v/b", true), delete("/v/c", true)];
+        let steps =
+            [Op::Remove { path: "/v/a", guard }, delete("/v/b", false), delete("/v/c", true)];
         assert_eq!(audited(&steps[..1]), None);
-        assert_eq!(audited(&steps[..2]).unwrap(), "delete /v/b and all in it, permanently");
-        assert_eq!(audited(&steps).unwrap(), "delete 2 subtrees permanently: /v/b, /v/c");
+        assert_eq!(audited(&steps[..2]).unwrap(), "delete /v/b and all in it");
+        assert_eq!(audited(&steps).unwrap(), "delete 2 subtrees: /v/b, /v/c");
     }
 
     #[test]
