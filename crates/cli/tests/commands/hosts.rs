@@ -199,6 +199,17 @@ fn turning_tls_on_gives_a_certificate_to_a_node_that_was_added() {
 }
 
 #[test]
+fn turning_tls_on_revokes_a_node_that_was_removed() {
+    let (shell, _ports) = configured(|_| ());
+    let _host = start_host(&shell, "", Stdio::null);
+    shell.run("member add proxy --name gone");
+    shell.run("member remove gone");
+    shell.run("certs --dir certs");
+    let authority = std::fs::read_to_string(shell.path("certs/ca.pem")).unwrap();
+    assert!(authority.contains("revoked: gone"), "{authority}");
+}
+
+#[test]
 fn a_node_serves_while_nobody_reads_its_log() {
     let (shell, _ports) = configured(|_| ());
     let (_unread, output) = std::io::pipe().unwrap();

@@ -62,7 +62,7 @@ async fn wait_for_exit(member: &Member, patience: Duration) {
 }
 
 /// A line ends every certificate of the name, so no other kind of holder may have it.
-fn revoke_node(folder: &Path, name: &str, caller: &str) -> anyhow::Result<()> {
+pub fn revoke_node(folder: &Path, name: &str, caller: &str) -> anyhow::Result<()> {
     let holder = |file| tls::holder_in(&TlsFiles::in_folder(folder, file).identity);
     let mut holders = [name, caller].into_iter().filter_map(holder);
     ensure!(

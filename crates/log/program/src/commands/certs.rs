@@ -11,6 +11,7 @@ use gridlog_protocol::Membership;
 use gridlog_transport::tls::{self, Authority, Grant, Holder, Kind, TlsError, TlsFiles};
 
 use crate::common::{ConfigPath, block_on, eprintln, say};
+use crate::removed_keys::revoke_node;
 
 /// Make and renew certificates for mutual TLS
 ///
@@ -83,7 +84,14 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         None => {
             let membership = members_to_certify(config.load()?, &folder)?;
             let names = membership.nodes.values().map(|member| &member.name);
-            certificates::issue_missing(&folder, names, lifetime)?
+            let made = certificates::issue_missing(&folder, names, lifetime)?;
+            // A removal revokes the name, also if it came before TLS.
+            for name in membership.removed_names() {
+                if let Err(error) = revoke_node(&folder, &name, Tls::ADMIN) {
+                    eprintln!("warning: the removed node {name} is not revoked: {error:#}");
+                }
+            }
+            made
         }
         Some(Order::Node { name }) => one(name, Kind::Node)?,
         Some(Order::Admin { name }) => one(name, Kind::Admin)?,

@@ -103,6 +103,8 @@ fn a_column_rejoins_after_a_power_cut_though_the_other_gives_it_nothing_about_a_
         c.node("a1").disk.write(Record::Vote(vote));
         c.heal();
         c.lose(lost);
+        // A download fails only after 10 s of silence.
+        c.limit_ms = 30_000;
         ["a1", "a2", "a3", "a4"].into_iter().for_each(|node| c.start(node));
         c.run_until("the first column votes", |c| c.is_voter("a1") && c.is_voter("a2"));
         assert!(!c.sent("a1 > a3 List").is_empty());
