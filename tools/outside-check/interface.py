@@ -229,23 +229,30 @@ def feed(t):
     t.ask("mkdir", "/feed")
     watch = t.program.spawn("watch", "/feed/d", "--json")
     opened_at = watch.stderr.readline().split()[-1]
-    directory = t.ask("mkdir", "/feed/d")["id"]
+    expected = []
+
+    def expect(op, now_at, **fields):
+        """The event's `entry` is what `stat` now gives, with `null` for no lease."""
+        entry = {"lease": None} | {name: value for name, value in t.ask("stat", now_at).items() if name != "ok"}
+        expected.append({"op": op, **fields, "entry": entry})
+
+    expect("mkdir", "/feed/d", path="/feed/d", id=t.ask("mkdir", "/feed/d")["id"])
     t.ask("mkdir", "/feed/dd")
-    file = t.ask("create", "/feed/d/f", size=3)["id"]
+    expect("create", "/feed/d/f", path="/feed/d/f", id=t.ask("create", "/feed/d/f", size=3)["id"], size=3)
     t.ask("create", "/feed/d/f", "exists")
-    version = t.ask("set_attr", "/feed/d/f", mode=1)["version"]
+    expect("set_attr", "/feed/d/f", path="/feed/d/f", version=t.ask("set_attr", "/feed/d/f", mode=1)["version"], mode=1)
     t.ask("quota_set", "/feed/d", names=5)
+    expected.append({"op": "quota_set", "path": "/feed/d", "names": 5})
     t.ask("rename", ("/feed/d/f", "/v/fed"))
+    expect("rename", "/v/fed", **{"from": "/feed/d/f"})
     t.ask("rename", ("/feed/d", "/feed/away"))
+    expect("rename", "/feed/away", **{"from": "/feed/d", "to": "/feed/away"})
     t.ask("create", "/feed/away/g")
-    last = t.ask("mkdir", "/feed/d")["id"]
-    expected = [{"op": "mkdir", "path": "/feed/d", "id": directory}, {"op": "create", "path": "/feed/d/f", "id": file, "size": 3},
-                {"op": "set_attr", "path": "/feed/d/f", "version": version, "mode": 1}, {"op": "quota_set", "path": "/feed/d", "names": 5},
-                {"op": "rename", "from": "/feed/d/f"}, {"op": "rename", "from": "/feed/d", "to": "/feed/away"},
-                {"op": "mkdir", "path": "/feed/d", "id": last}]
+    expect("mkdir", "/feed/d", path="/feed/d", id=t.ask("mkdir", "/feed/d")["id"])
     said = t.program.run("watch", "/feed/d", "--json", "--from", opened_at, "--count", len(expected)).stdout
     changes = [{name: value for name, value in json.loads(line).items() if name != "position"} for line in said.splitlines()]
-    t.holds(changes == expected, f"the feed gave {changes}")
+    differences = [(change, wanted) for change, wanted in zip(changes, expected) if change != wanted]
+    t.holds(changes == expected, f"the feed gave {len(changes)} changes, and these differ from what was expected: {differences}")
     watch.kill()
     watch.communicate()
     beyond = t.program.run("watch", "/feed", "--from", LIMIT - 1)
