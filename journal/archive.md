@@ -39,8 +39,8 @@ The first version asked for each part's size by itself, and failed against a tes
 
 ## The archive
 
-`archive run`, `status`, `prune` and `--at` are written, in the commit "backup: keep an archive of the log, and restore any moment of it" on the branch `archive`.
-It has had no independent review, so it is not merged. It adds the question `Follow` to format 6, and so must be merged before that format is released, or move behind the next.
+`archive run`, `status`, `prune` and `--at` are written, in the commit `fb3ee98a`, which is in the history but whose changes are not in the tree. `git cherry-pick` brings them in.
+It has had no independent review, which is why it was left out. It adds the question `Follow` to format 6, and so must be merged before that format is released, or move behind the next.
 
 **A base is a backup of one shard.** The design had a base of checkpoint files alone, with rules for a file that is later than the slot and for partitions that it had not saved. The existing copier already
 keeps both rules, by copying the journal up to a slot that it may raise. So a base is an ordinary manifest with one shard, and `plan` only asks how far it reaches. The price is that a base repeats, uncompressed, the journal
