@@ -20,7 +20,7 @@ def scenario():
         if CONTROL:
             order = "member add acceptor --address 127.0.1.7:7400 --force"
         elif os.environ.get("SHARD") == "1":
-            order = "shard add --address 127.0.1.7:7400 --address 127.0.1.8:7400"
+            order = "shard add --address 127.0.1.7:7400 --address 127.0.1.8:7400 --force"
         done = cluster.attempt(*order.split(), "--timeout", 3)
         names = re.findall(r"`gridlog certs node (\S+)` makes", done.stderr)
         need("added" in done.stderr, f"no node was added: {short(done.stderr)}")
