@@ -1,6 +1,7 @@
 //! Where a backup is stored: a folder or an S3 bucket. It holds small objects, each of which is
 //! written and read whole.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -211,17 +212,26 @@ impl Place {
     /// Reads a part, and fails unless its size and checksum match.
     pub(crate) async fn get_part(&self, part: &Part) -> Result<Bytes, Error> {
         let name = self.name_of(&part.name);
-        let fault = match self.get(&part.name).await? {
-            None => return Err(Error::Missing(name)),
-            Some(bytes) if bytes.len() as u64 != part.bytes => {
-                format!("has {} bytes, and should have {}", bytes.len(), part.bytes)
-            }
-            Some(bytes) if checksum(&bytes) != part.checksum => {
-                "does not match its checksum".into()
-            }
-            Some(bytes) => return Ok(bytes),
-        };
-        Err(Error::Damaged { name, fault })
+        let Some(bytes) = self.get(&part.name).await? else { return Err(Error::Missing(name)) };
+        self.compare_size(part, bytes.len() as u64)?;
+        match checksum(&bytes) == part.checksum {
+            true => Ok(bytes),
+            false => Err(Error::Damaged { name, fault: "does not match its checksum".into() }),
+        }
+    }
+
+    /// The size of each object, by its name.
+    pub(crate) async fn sizes(&self) -> Result<BTreeMap<String, u64>, Error> {
+        let sizes = self.store.list(None).map_ok(|it| (it.location.to_string(), it.size));
+        sizes.try_collect().await.map_err(|cause| failed(&self.name, cause))
+    }
+
+    fn compare_size(&self, part: &Part, bytes: u64) -> Result<(), Error> {
+        if bytes == part.bytes {
+            return Ok(());
+        }
+        let fault = format!("has {bytes} bytes, and should have {}", part.bytes);
+        Err(Error::Damaged { name: self.name_of(&part.name), fault })
     }
 
     /// Deletes an object and ignores failure. A leftover object is harmless, and credentials for
