@@ -7,7 +7,8 @@
 **Cause.** `gridlog certs` read only the first membership.
 
 **Fix.** While there is no administrator's certificate, it asks the running cluster, and says so if no node answers. The error of `host` now mentions certificates.
+Once `health` had learned to name removed nodes whose keys are not revoked, the case failed again: it named the replaced machine's nodes, which never had keys. `gridlog certs` now revokes those names, as a removal under TLS would have.
 
-**Test.** `turning_tls_on_gives_a_certificate_to_a_node_that_was_added`.
+**Tests.** `turning_tls_on_gives_a_certificate_to_a_node_that_was_added` and `turning_tls_on_revokes_a_node_that_was_removed`.
 
 **Cost.** None.
