@@ -42,3 +42,34 @@ A starved client is one that got no answer in 120 s, though it repeated its requ
 The old release starved in the same way. From 40 to 80 s, `upgrade-in-place` had only nodes of 0.2.0, and 11 of 276 attempts succeeded.
 In its last three minutes, alone, `upgrade-rolling` reported nothing, though its four starved clients had ended by then.
 These runs are evidence about answers, and not about the times of recovery.
+
+## One cluster on four cores
+
+The same program then ran three of those layouts, one at a time.
+
+| Layout | Calls | Acknowledged writes | Faults | Result |
+| --- | --- | --- | --- | --- |
+| `upgrade-rolling`, from 0.3.0 | 402,837 | 177,236 | 76 | No lost write, wrong answer or late recovery. **Failed by a fault of the check** |
+| `upgrade-in-place`, from 0.2.0 | 139,429 | 63,087 | 38 | Every promise held |
+| `shards-tls` | 87,984 | 40,095 | 33 | Every promise held |
+
+Twice, `volume move` gave up beside the planner and advised `split --pause`. The check follows that advice and demands that it works, but it recognized
+the advice only from a program whose file is named `gridlog`. It now goes by the rest of the sentence.
+The new layout had a fault too: after `upgrade finish` it waited 88 s for its first load to end, and dealt no faults meanwhile. It now keeps that load running.
+
+## After the last fixes
+
+A later release build had the last fix to the acceptor, narrow keys and restores of one host's share. Each layout ran once, alone on four cores, and **every promise held**.
+
+| Layout | Calls | Acknowledged writes | Faults |
+| --- | --- | --- | --- |
+| `upgrade-rolling`, from 0.3.0 | 173,473 | 81,493 | 74, of which 21 upgraded a node |
+| `upgrade-in-place`, from 0.2.0 | 102,858 | 47,840 | 31 |
+| `shards-tls` | 83,197 | 39,062 | 33 |
+| `grid` | 93,782 | 43,521 | 42 |
+| `spread` | 236,052 | 110,354 | 57 |
+| `salvage` | 114,761 | 49,026 | 23 |
+| `resuming` | 170,653 | 80,015 | 19 |
+
+The other layouts were not run on this build, nor were `interface`, `lifecycle`, `outages`, `streams` and `times`.
+`upgrade-in-place` ends in format 5, and no layout here had sidecars.
