@@ -117,6 +117,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Tracing stalls](tracing-stalls.md)
 - [What format 4 and its fixes cost](cost-of-format-4.md)
 - [What format 5 and its fixes cost](cost-of-format-5.md)
+- [What format 6 and its fixes cost](cost-of-format-6.md)
 - [Cheaper checks of memory](cheaper-checks-of-memory.md): a check for each entry, and quicker audits and checkpoints
 - [Cheaper transactions](cheaper-transactions.md): short votes, the lock table, early votes, and what still costs
 - [Fewer packets and wake-ups](fewer-packets.md): corking, pauses that follow the load, what limits production settings, and naps that gained nothing
@@ -139,6 +140,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Periodic work has its own deadline](timers.md)
 - [Checking the executor's threads](thread-schedules.md)
 - [Importing hostile names](importing-hostile-names.md), and [requests that never left the client](unsent-requests.md)
+- [Listing a tree that is being renamed](export-under-renames.md)
 - [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
 - [An independent check, from outside](outside-check.md), and [which promises held in which run](checking-the-promises.md)
 - [The outside check of format 6](outside-check-of-format-6.md), and [a second one](second-outside-check-of-format-6.md)
@@ -146,4 +148,4 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Checks without counted versions](checks-without-counted-versions.md): what each still catches
 - [A second reading of the tests that were changed](changed-tests.md)
 - [The gate](the-gate.md): where its time went, and chance in its tests
-- [Final checks](final-checks.md)
+- [Final checks](final-checks.md), and [leads that nobody has followed](leads-at-0.3.0.md)
