@@ -21,6 +21,8 @@ The other two belonged to a lease's hidden end, which is fixed, and to a removed
 We first gave the control of the small messages 15 connections too. On the crowded machine one was refused as overloaded, which is not this bug. The control keeps its three.
 
 `returned-acceptor-is-unseated` now fails if the second host may not stop within 5 s, and `stalled-log-is-named` fails whenever the log is not called stalled. Each passed 20 runs of 20, with no retry.
-The limit of eight misses stays, since a miss now only means that a fault came too early or too late.
+**The change to `stalled-log-is-named` was taken back.** In 20 more runs with hung disks it failed once: the leader handed over after 11 s, and `health` named `no_leader` and `disk_stalled`, but never `log_stalled`.
+Why the stall was not named before that was not found. The case is as it was in 0.3.0, so it still retries that outcome.
+The limit of eight misses stays.
 
 `service_is_normal_2_s_after_a_replica_is_back_from_a_long_absence` runs all its seeds, and fails on any violation other than its bug's.

@@ -24,3 +24,13 @@ Neither build kept the p99 within 20 ms through those first 70 s, in which the p
 A cluster of 0.3.0 carried 500,000 operations a second. A third of its nodes at a time got the new program, and then `upgrade finish` ran, 21 to 25 s into the minute.
 In three runs no request was refused, no answer was wrong, and the replicas agreed. The lost service was 0.09, 0.12 and 0.27 s.
 The p99 of the writes over the minute was 75, 84 and 136 ms, so an upgrade at this rate does not keep the 20 ms.
+
+## A second comparison
+
+The same product code ran against `db916e27` again, on a host that was disturbed more often. Again neither a gain nor a cost shows.
+
+| | `db916e27` | `4ddfebc5` |
+| --- | --- | --- |
+| Highest rate, millions a second | 0.46, 0.83, 1.21 | 0.62, 1.21, 1.10 |
+| CPU an operation in the first 70 s, µs | 20.1, 20.7, 21.8 | 20.5, 21.5, 22.0 |
+| Seconds that the cores waited for their host | 586, 257, 1 | 350, 2, 3 |

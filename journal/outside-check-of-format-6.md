@@ -73,3 +73,9 @@ A later release build had the last fix to the acceptor, narrow keys and restores
 
 The other layouts were not run on this build, nor were `interface`, `lifecycle`, `outages`, `streams` and `times`.
 `upgrade-in-place` ends in format 5, and no layout here had sidecars.
+
+## A rename that got no answer
+
+`sidecars` then ran once on that code, on four cores beside the fault suite. Its 79,599 calls showed no lost write or wrong answer, but **the run failed.** One kind of transaction never succeeded, and
+a client repeated one rename between volumes for 120 s without an answer. It gave each attempt 0.3 s. Another client gave such renames 5 s, and all its 623 succeeded, with a median of 0.16 s and a longest of 3.9 s.
+So the rename may simply have needed more than 0.3 s. That was not shown, nor was 0.3.0 tried. An earlier run on an overloaded machine also left such a rename unanswered.

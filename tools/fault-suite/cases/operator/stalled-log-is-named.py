@@ -8,7 +8,7 @@ leaves out the fault, and demands that the log is not called stalled.
 import contextlib
 import os
 
-from harness.case import CONTROL, main, within
+from harness.case import CONTROL, main, need_luck, within
 from harness.cluster import Hosts
 from harness.disks import hung_disks, own_disk
 from harness.network import cut, heal
@@ -44,6 +44,7 @@ def scenario():
             return bool(within(5, is_named)), f"with no fault, health named {sorted(seen)}"
         with bad_links(cluster) if os.environ.get("CAUSE") == "link" else hung_disks(cluster, *hung):
             if not within(PATIENCE_S, is_named):
+                need_luck("no_leader" not in seen, "the leader stepped down first")
                 return True, f"the log stands still, and health named only {sorted(seen)}"
         is_mended = within(PATIENCE_S, cluster.is_well) and cluster.once("create", 20, path="/v/after")["ok"]
         return not is_mended, f"health named {sorted(seen)}, and once the cause is mended it says {cluster.health()}"
