@@ -15,9 +15,6 @@ use crate::frame::HEADER_BYTES;
 use crate::handshake::Rejection;
 use crate::tls::{Grant, Holder};
 
-/// The event loop serves this many clients' sockets itself, which spares them two hand-overs.
-/// A few connections carry a high rate only in large packets, for which threads would not help.
-const UNDELEGATED_CLIENTS: usize = 32;
 /// A corked client's answers go at once when they come to this.
 const MOST_CORKED_BYTES: usize = 32 << 10;
 /// A corked client's buffer starts at this size, so that it seldom has to grow.
@@ -77,8 +74,16 @@ impl Endpoint {
         self.welcome(key, Party::Client(conn), formats);
         let introduction = self.connections[key].stream.take_introduction();
         self.notices.push(Notice::ClientOpened(conn, holder, introduction));
-        if self.clients.len() > UNDELEGATED_CLIENTS && !self.io_threads.is_empty() {
-            let stream = &mut self.connections[key].stream;
+        self.delegate_if_busy(key)
+    }
+
+    /// Follows each read of a client's socket, and hands that to an I/O thread if the event loop is busy.
+    #[inline]
+    pub(super) fn delegate_if_busy(&mut self, key: Key) -> Result<(), Hangup> {
+        let is_busy = self.io_threads.on_read(self.limits.busy_reads_per_second, self.now);
+        let Connection { stream, blocked, .. } = &mut self.connections[key];
+        // A thread would report bytes that are waiting, but not the room that a full socket awaits.
+        if is_busy && stream.delegated.is_none() && !*blocked {
             self.poller.forget(&stream.socket)?;
             stream.delegated = Some(self.io_threads.delegate(stream.socket.clone(), Token(key)));
         }

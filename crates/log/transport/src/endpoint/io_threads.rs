@@ -5,6 +5,9 @@
 //! reads ahead and writes behind. It knows nothing of frames, TLS or tenants. To the event loop a
 //! [`Delegated`] socket behaves as any other does, with slightly larger buffers, so fairness and
 //! backpressure work as before. Anything large is read or written by the event loop itself.
+//!
+//! The two hand-overs make a request cost about a fifth more. So the event loop keeps its sockets
+//! until it reads more packets than one core is sure to manage.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,6 +18,7 @@ use foldhash::HashMap;
 use mio::Token;
 
 use super::coalescing::Coalescing;
+use super::meter::{Meter, PERIOD};
 use super::poller::{Poller, Readiness, Waker};
 use super::socket::Socket;
 
@@ -28,6 +32,8 @@ const KEPT_BYTES: usize = 512;
 pub struct IoThreads {
     threads: Vec<Arc<Mailbox>>,
     ready: Arc<Mutex<Vec<Readiness>>>,
+    /// The event loop's reads of clients' sockets, delegated or not.
+    reads: Meter,
 }
 
 /// What the event loop has for one thread to do.
@@ -71,7 +77,8 @@ struct Buffers {
 impl IoThreads {
     /// `event_loop` is woken when there is something to [collect](Self::collect).
     pub fn start(count: usize, event_loop: &Waker) -> io::Result<IoThreads> {
-        let mut all = IoThreads { threads: Vec::new(), ready: Arc::default() };
+        let reads = Meter::new(Instant::now());
+        let mut all = IoThreads { threads: Vec::new(), ready: Arc::default(), reads };
         for index in 0..count {
             let poller = Poller::new()?;
             let mailbox = Arc::new(Mailbox { jobs: Mutex::default(), waker: poller.waker() });
@@ -89,8 +96,13 @@ impl IoThreads {
         Ok(all)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.threads.is_empty()
+    /// Counts a read of a client's socket, and says whether the threads should take that socket.
+    #[inline]
+    pub fn on_read(&mut self, busy_reads_per_second: u32, now: Instant) -> bool {
+        const PERIODS_PER_SECOND: u32 = 1000 / PERIOD.as_millis() as u32;
+        self.reads.count();
+        !self.threads.is_empty()
+            && self.reads.last_period(now) >= busy_reads_per_second / PERIODS_PER_SECOND
     }
 
     /// Gives a socket to one of the threads. The event loop's poller must no longer watch it.

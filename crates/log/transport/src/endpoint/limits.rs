@@ -45,6 +45,8 @@ pub struct Limits {
     pub client_rest_factor: usize,
     /// Threads that read and write clients' sockets for the endpoint's own.
     pub io_threads: usize,
+    /// The event loop hands sockets to those threads only while it reads clients this often.
+    pub busy_reads_per_second: u32,
 }
 
 impl Limits {
@@ -70,6 +72,7 @@ impl Limits {
             client_round: Cost::from_micros(400),
             client_rest_factor: 0,
             io_threads: 0,
+            busy_reads_per_second: 80_000,
         }
     }
 

@@ -111,6 +111,7 @@ impl Endpoint {
         let Waiting { key, since, .. } = waiting;
         let count = self.read_socket(key, &mut wire[..READ_BYTES])?;
         self.coalescing.on_read();
+        self.delegate_if_busy(key)?;
         let connection = &mut self.connections[key];
         let arrived = connection.client.unread_since.unwrap_or(since);
         connection.client.unread_since = connection.readable.then_some(arrived);

@@ -8,9 +8,9 @@ use gridlog_transport::Limits;
 
 use crate::harness::*;
 
-/// A node whose event loop has all the clients that it keeps for itself, and those clients.
+/// A node that hands every client to an I/O thread at once, and some clients that it has.
 fn busy_node(limits: Limits) -> (Node, Vec<Caller>) {
-    let mut node = Node::with(1, Limits { io_threads: 2, ..limits }, None);
+    let mut node = Node::with(1, Limits { io_threads: 2, busy_reads_per_second: 0, ..limits }, None);
     let callers = (0..40).map(|_| node.admit().0).collect();
     (node, callers)
 }
@@ -68,4 +68,27 @@ fn a_client_that_gets_no_turn_is_not_read_ahead_without_bound() {
         refusals == 200
     });
     assert!(node.heard.said.is_empty());
+}
+
+#[test]
+fn nothing_is_lost_when_a_socket_is_handed_over_in_the_middle_of_its_traffic() {
+    // One read in a period of the meter makes the node busy in the next.
+    let limits = Limits { io_threads: 2, busy_reads_per_second: 100, ..limits() };
+    let mut node = Node::with(1, limits, None);
+    let (mut caller, conn) = node.admit();
+    let (mut words, mut answers) = (Vec::new(), Vec::new());
+    for index in 0..300 {
+        let word = index.to_string().repeat(index * 7 % 1000);
+        caller.say(&word);
+        node.endpoint.answer(conn, word.as_bytes());
+        answers.extend_from_slice(word.as_bytes());
+        words.push(word);
+        node.turn();
+        std::thread::sleep(std::time::Duration::from_micros(200));
+    }
+    node.until(|node| {
+        caller.listen().received.len() == answers.len() && node.heard.said.len() == words.len()
+    });
+    assert!(node.heard.said.iter().map(|(_, word)| word).eq(&words));
+    assert!(caller.received == answers);
 }
