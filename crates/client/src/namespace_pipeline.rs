@@ -50,6 +50,12 @@ impl NamespacePipeline {
         self.router.has_room(&self.pipeline)
     }
 
+    /// See [`Pipeline::prefetch`].
+    #[inline]
+    pub fn prefetch(&self) {
+        self.pipeline.prefetch();
+    }
+
     pub fn in_flight(&self) -> usize {
         self.router.in_flight(&self.pipeline)
     }

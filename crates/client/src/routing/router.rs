@@ -103,7 +103,7 @@ impl Router {
             _ if op.is_about_layout() || op.width() > 1 && !matches!(op, Op::Txn { .. }) => {
                 self.submit_slowly(session, &command, token)
             }
-            _ => self.submit_encoded(session, op.route(), op.is_read(), &command, token),
+            _ => self.submit_routed(session, || op, op.route(), op.is_read(), &command, token),
         };
         self.command = command;
         taken
@@ -115,6 +115,20 @@ impl Router {
     pub fn submit_encoded(
         &mut self,
         session: &mut Session,
+        route: Route,
+        is_read: bool,
+        command: &[u8],
+        token: Token,
+    ) -> Result<(), Full> {
+        self.submit_routed(session, || op_of(command), route, is_read, command, token)
+    }
+
+    /// `op` gives the operation that `command` encodes. Only a split volume needs it.
+    #[inline]
+    fn submit_routed<'a>(
+        &mut self,
+        session: &mut Session,
+        op: impl FnOnce() -> Op<'a>,
         mut route: Route,
         is_read: bool,
         command: &[u8],
@@ -126,7 +140,7 @@ impl Router {
         }
         let mut is_tentative = false;
         if route.partitions().iter().any(|&home| self.cache.may_be_split(home)) {
-            let cached = match op_of(command) {
+            let cached = match op() {
                 // It may have to be sent as a write.
                 Op::QuotaGet { .. } => return self.submit_slowly(session, command, token),
                 op => destination::route(&self.cache.table(), op, &Needs::default()),

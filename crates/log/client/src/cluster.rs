@@ -19,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::core::Directory;
+use crate::read_ahead::ReadAhead;
 use crate::stream::Stream;
 use crate::{Client, Options, Pipeline, Revocable, sidecar};
 
@@ -205,6 +206,7 @@ impl<R: Routes> ClusterWith<R> {
         let grant_version = tls.grant_version();
         let known = self.directory.undoubted_membership();
         let config = known.map_or_else(|| tls.client_config(), |it| tls.client_config_under(it));
+        let stream = ReadAhead::new(stream);
         let stream = TlsConnector::from(config).connect(Tls::server_name(), stream).await?;
         let nameless = || io::Error::other("the node's certificate does not name its holder");
         let node = Peer::of(stream.get_ref().1).ok_or_else(nameless)?;

@@ -12,6 +12,7 @@ mod cluster;
 pub mod core;
 mod feed;
 mod pipeline;
+mod read_ahead;
 mod reader;
 mod revocable;
 mod sidecar;

@@ -10,6 +10,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
+use gridlog_machine::cache::{fetch, fetch_span};
 use gridlog_protocol::{Participants, PartitionId, Route, Time};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::runtime::Handle;
@@ -22,6 +23,8 @@ use crate::{Call, Cluster, ClusterWith, Failure, Full, Options, Routes, Token};
 const READ_BYTES: usize = 256 << 10;
 /// Reading stops after this many buffers, so that a flood of answers does not hold up requests.
 const READS_PER_TURN: usize = 4;
+/// About the time between two requests of a frontend.
+const SOON: Duration = Duration::from_millis(10);
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 
 /// Closing a session is a courtesy, since it would expire anyway. So nobody waits longer for it.
@@ -182,6 +185,7 @@ impl Pipeline {
         cx: &mut Context<'_>,
         mut on_done: impl FnMut(Token, Result<&[u8], Failure>),
     ) -> Poll<()> {
+        self.prefetch();
         let (was_full, mut progress) = (!layer.has_room(&self.session), Poll::Pending);
         let mut on_done = |token, outcome: Result<&[u8], Failure>| {
             progress = Poll::Ready(());
@@ -199,6 +203,19 @@ impl Pipeline {
             if is_settled && self.poll_timer(now, wake, cx).is_pending() {
                 let has_opened = was_full && layer.has_room(&self.session);
                 return if has_opened { Poll::Ready(()) } else { progress };
+            }
+        }
+    }
+
+    /// See [`Session::prefetch`]. A task that has many pipelines can call it for the one that it
+    /// will use next.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.session.prefetch();
+        fetch(&*self.timer);
+        for (_, socket) in &self.sockets {
+            if let Socket::Open(stream) = socket {
+                fetch_span(std::ptr::from_ref(&**stream).cast::<u8>(), size_of_val(&**stream));
             }
         }
     }
@@ -241,11 +258,12 @@ impl Pipeline {
         is_settled
     }
 
-    /// The timer is only ever brought forward: an early wake costs less than resetting it for
-    /// every request.
+    /// Resetting the timer for every request would cost more than an early wake. So it is put back
+    /// only when it is about to go off for nothing.
     fn poll_timer(&mut self, now: Time, wake: Time, cx: &mut Context<'_>) -> Poll<()> {
         let wake = wake.min(now + LONGEST_SLEEP);
-        if wake < self.timer_set_for {
+        let is_futile = self.timer_set_for < now + SOON && wake > now + SOON;
+        if wake < self.timer_set_for || is_futile {
             self.timer_set_for = wake;
             self.timer.as_mut().reset(instant_of(wake));
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlog_machine::cache::fetch_span;
 use gridlog_protocol::peers::{Distance, OUT_OF_REACH};
 use gridlog_protocol::wire::frontend::{
     MAX_COMMAND_BYTES, MAX_REQUEST_FRAME_BYTES, Request, Welcome,
@@ -11,7 +12,7 @@ use gridlog_protocol::{NodeId, Principal, Tag, Time, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};
 
-use super::Directory;
+use super::{Directory, USUAL_REQUEST_BYTES};
 
 /// Requests wait in the window, where they can still fail definitely, while this much is unsent.
 const FULL_BYTES: usize = 256 << 10;
@@ -132,6 +133,11 @@ impl Link {
     pub fn advance(&mut self, bytes: usize) {
         assert!(self.open_frame.is_none(), "only what `output` gave can have been sent");
         self.output.drain(..bytes);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_output(&self) {
+        fetch_span(self.output.as_ptr_range().end, USUAL_REQUEST_BYTES);
     }
 
     pub(super) fn has_room(&self) -> bool {

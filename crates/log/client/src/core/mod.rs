@@ -32,6 +32,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlog_machine::cache::fetch_span;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::{ClientId, LogId, NodeId, Principal, Tag, Time, codec};
 use gridlog_transport::handshake::{Rejection, WireError};
@@ -47,6 +48,9 @@ use self::parts::Part;
 pub use self::parts::{decode_parts, encode_parts};
 use self::requests::Requests;
 use self::steering::{Motive, Steering};
+
+/// How much memory is prefetched for a request that has yet to come.
+const USUAL_REQUEST_BYTES: usize = 192;
 
 /// Is given the outcome of each request, exactly once.
 pub trait OnDone: FnMut(Token, Result<&[u8], Failure>) {}
@@ -202,6 +206,15 @@ impl Session {
         self.steering.links().filter(|link| !link.is_broken)
     }
 
+    /// Asks for the memory that a request or an answer will need. A session that is used a hundred
+    /// times a second has left the cache each time, and this lets its misses overlap.
+    #[inline]
+    pub fn prefetch(&self) {
+        fetch_span(self, size_of::<Session>());
+        self.steering.active().inspect(|pair| pair.batcher.prefetch_output());
+        self.requests.prefetch_buffers();
+    }
+
     /// Whether sending output has made room for more, which another poll would add.
     pub fn has_more_to_send(&mut self) -> bool {
         self.requests.has_queued() && self.steering.batcher().is_some_and(|link| link.has_room())
@@ -224,11 +237,19 @@ impl Session {
         let directory = reader.listener().is_none().then(|| self.steering.scout.directory.clone());
         let check = |listener| directory.map_or(Ok(()), |it| it.check_listener(listener));
         let mut membership = None;
-        let mut fed = reader.feed_checked(bytes, check, |frame| {
+        let mut fed = reader.feed_checked(bytes, check, |mut frame| {
             has_frame_ended = true;
             self.requests.prefetch(frame);
-            for response in codec::decode_each(frame) {
-                let response = response?;
+            while !frame.is_empty() {
+                // All else, and the first result from a log, takes the general way below.
+                if log == self.log
+                    && !(is_of_other_log || is_outdated)
+                    && let Some((tag, result)) = Response::take_result(&mut frame)
+                {
+                    self.on_result(now, tag, result, &mut on_done);
+                    continue;
+                }
+                let response = codec::take(&mut frame)?;
                 is_of_other_log = is_of_other_log || !self.is_of_own_log(&response, &mut log);
                 if let Response::Welcome { welcome, .. } = &response {
                     is_outdated |= self.steering.scout.is_outdated(welcome);
@@ -357,6 +378,13 @@ impl Session {
     }
 
     #[inline]
+    fn on_result(&mut self, now: Time, tag: Tag, result: &[u8], on_done: &mut impl OnDone) {
+        if tag != NO_TAG {
+            self.watch_shards(tag, true, now);
+            self.requests.on_result(tag, result, now, on_done);
+        }
+    }
+
     fn on_response(
         &mut self,
         now: Time,
@@ -365,11 +393,8 @@ impl Session {
         on_done: &mut impl OnDone,
     ) {
         match response {
-            Response::Result { tag: NO_TAG, .. } | Response::Refused { tag: NO_TAG, .. } => {}
-            Response::Result { tag, result } => {
-                self.watch_shards(tag, true, now);
-                self.requests.on_result(tag, result, now, on_done);
-            }
+            Response::Result { tag, result } => self.on_result(now, tag, result, on_done),
+            Response::Refused { tag: NO_TAG, .. } => {}
             Response::Part { tag, log, position, index, part: bytes } => {
                 self.watch_shards(tag, true, now);
                 self.requests.on_part(tag, Part { log, position, index, bytes }, now, on_done);

@@ -3,6 +3,10 @@
 //! A buffer for each request would be a few cache misses for each. These are written and read in
 //! order, which the processor sees coming.
 
+use gridlog_machine::cache::fetch_span;
+
+use super::USUAL_REQUEST_BYTES;
+
 /// A chunk takes no more once it has this much, and a request this large gets a chunk to itself. So
 /// one slow request keeps less than twice this much of other requests from being freed.
 const CHUNK_BYTES: usize = 8 << 10;
@@ -49,6 +53,15 @@ impl Shelf {
             self.open.pop();
         }
         Span { chunk: number, start, end: chunk.bytes.len() as u32 }
+    }
+
+    /// Asks for the memory that the next [`put`](Self::put) will probably fill.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        if let Some(&number) = self.open.last() {
+            let end = self.chunks[number as usize].bytes.as_ptr_range().end;
+            fetch_span(end, USUAL_REQUEST_BYTES);
+        }
     }
 
     #[inline]

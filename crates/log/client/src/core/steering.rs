@@ -101,9 +101,10 @@ pub struct Steering {
     patience: Duration,
     active: Option<Pair>,
     adopted: Time,
-    /// The pair before, while answers may still come from it.
-    retired: Option<Pair>,
-    candidate: Option<(Pair, Motive)>,
+    /// The pair before, while answers may still come from it. These two are boxed because a session
+    /// seldom has either, and they would double its size.
+    retired: Option<Box<Pair>>,
+    candidate: Option<(Box<Pair>, Motive)>,
     permit: Option<Permit>,
     denied: Option<Denied>,
     redirect: Option<NodeId>,
@@ -155,8 +156,8 @@ impl Steering {
     }
 
     pub fn links(&mut self) -> impl Iterator<Item = &mut Link> {
-        let candidate = self.candidate.as_mut().map(|(pair, _)| pair);
-        let pairs = self.active.iter_mut().chain(&mut self.retired).chain(candidate);
+        let candidate = self.candidate.as_mut().map(|(pair, _)| &mut **pair);
+        let pairs = self.active.iter_mut().chain(self.retired.as_deref_mut()).chain(candidate);
         pairs.flat_map(Pair::links_mut).chain(&mut self.scout.links)
     }
 
@@ -392,7 +393,8 @@ impl Steering {
             // The trouble may be over, or this machine's own, so the two pairs race afresh.
             pair.links_mut().filter(|link| !link.awaits_pong).for_each(|link| link.ping(alarm.now));
         }
-        self.candidate = Some((Pair::dial(choice, &view, &mut self.dialler, alarm.now), motive));
+        let pair = Pair::dial(choice, &view, &mut self.dialler, alarm.now);
+        self.candidate = Some((Box::new(pair), motive));
         alarm.due(alarm.now + timeout);
     }
 
@@ -488,7 +490,7 @@ impl Steering {
             if matches!(motive, Motive::Silent | Motive::Starved) && now < demand.held_up_until {
                 self.own_link_until = now + self.patience * CALM_STAY;
             }
-            self.adopt(pair, motive, now);
+            self.adopt(*pair, motive, now);
             return Some(motive);
         }
         self.redirect = pair.redirect();
@@ -557,7 +559,7 @@ impl Steering {
         let silences = self.active.iter().flat_map(Pair::links).filter_map(Link::silent_since);
         let left = silences.min().filter(|_| motive == Motive::Silent).unwrap_or(now);
         let was_brief = left.since(self.adopted) < self.silence() * BRIEF_STAY;
-        self.retired = self.active.replace(pair).filter(|_| motive.is_orderly());
+        self.retired = self.active.replace(pair).filter(|_| motive.is_orderly()).map(Box::new);
         let counts = match motive {
             Motive::Starved => (self.starvations.saturating_add(1), self.silences),
             Motive::Silent if was_brief => (self.starvations, (self.silences + 1).min(4)),

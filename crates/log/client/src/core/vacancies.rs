@@ -16,6 +16,11 @@ impl Vacancies {
     }
 
     #[inline]
+    pub fn prefetch(&self) {
+        gridlog_machine::cache::fetch_line(self.words.as_ptr());
+    }
+
+    #[inline]
     pub fn take(&mut self) -> usize {
         while self.words.get(self.first_open) == Some(&u64::MAX) {
             self.first_open += 1;

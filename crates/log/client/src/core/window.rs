@@ -1,6 +1,6 @@
 //! The unfinished requests, found by tag without hashing.
 
-use gridlog_machine::cache::fetch;
+use gridlog_machine::cache::{fetch, fetch_span};
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Request};
 use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag, Time, codec};
 use std::time::Duration;
@@ -199,6 +199,14 @@ impl Window {
         if let Some(pending) = self.places.get(self.place_of(tag)) {
             fetch(pending);
         }
+    }
+
+    /// Asks for the memory that a session with few requests uses for each of them.
+    #[inline]
+    pub fn prefetch_start(&self) {
+        fetch_span(self.places.as_ptr(), 2 * size_of::<Pending>());
+        self.vacancies.prefetch();
+        self.shelf.prefetch_end();
     }
 
     /// Begins another attempt at an unfinished request.

@@ -261,6 +261,20 @@ pub enum Response<'a> {
     },
 }
 
+impl<'a> Response<'a> {
+    const RESULT_VARIANT: u8 = 0;
+
+    /// Takes the fields of a [`Response::Result`] off `bytes`, if they begin with one. Nearly every
+    /// response is one, and this spares building and dropping the whole enum.
+    #[inline]
+    pub fn take_result(bytes: &mut &'a [u8]) -> Option<(Tag, &'a [u8])> {
+        let mut rest = bytes.strip_prefix(&[Response::RESULT_VARIANT])?;
+        let fields = codec::take(&mut rest).ok()?;
+        *bytes = rest;
+        Some(fields)
+    }
+}
+
 /// What came of [`Admin::Audit`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Audit {

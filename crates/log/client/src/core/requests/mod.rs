@@ -6,10 +6,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use gridlog_flow::RetryBudget;
+use gridlog_machine::cache::fetch_line;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
-use gridlog_protocol::{
-    ClientId, Participants, PartitionId, Placement, Route, Settings, Tag, Time, codec,
-};
+use gridlog_protocol::{ClientId, Participants, PartitionId, Placement, Route, Settings, Tag, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -466,10 +465,17 @@ impl Requests {
         }
     }
 
+    /// See [`Session::prefetch`](super::Session::prefetch).
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        fetch_line(self.fresh.as_ptr());
+        fetch_line(self.queue.as_slices().0.as_ptr());
+        self.window.prefetch_start();
+    }
+
     /// Asks for the memory of the requests that a frame answers, so that the misses overlap.
-    pub fn prefetch(&self, frame: &[u8]) {
-        for response in codec::decode_each(frame) {
-            let Ok(Response::Result { tag, .. }) = response else { return };
+    pub fn prefetch(&self, mut frame: &[u8]) {
+        while let Some((tag, _)) = Response::take_result(&mut frame) {
             self.window.prefetch(tag);
         }
     }
