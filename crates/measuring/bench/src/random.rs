@@ -92,7 +92,11 @@ impl Zipf {
     /// Draws a rank from `0..count`.
     #[inline]
     pub fn sample(&self, rng: &mut SmallRng, count: u64) -> u64 {
-        let mass = rng.random::<f64>() * self.mass(count);
+        let share = rng.random::<f64>();
+        if count == 1 {
+            return 0;
+        }
+        let mass = share * self.mass(count);
         let mut step = usize::from(self.guide[cell_of(mass)]);
         while self.before[step + 1] < mass {
             step += 1;

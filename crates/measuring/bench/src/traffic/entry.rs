@@ -37,7 +37,7 @@ fn take_small_number(bytes: &mut &[u8]) -> Option<u32> {
 }
 
 /// A varint that ends within the next eight bytes, all of which must be there.
-#[inline]
+#[inline(always)]
 fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     const HIGH_BITS: u64 = 0x8080_8080_8080_8080;
     let word = u64::from_le_bytes(*bytes.first_chunk()?);

@@ -86,6 +86,7 @@ impl FileTraffic {
     /// Draws a file by popularity, and leaves its path in `self.path`.
     fn draw_target(&mut self) -> Target {
         let (target, files) = self.popular.next(&self.shared, &mut self.rng);
+        self.popular.upcoming().inspect(|upcoming| self.prefetch_floor(upcoming));
         self.shared.model.file_path(target.folder, files, target.file.into(), &mut self.path);
         target
     }
@@ -101,6 +102,14 @@ impl FileTraffic {
 
     fn version_floor(&self, target: &Target) -> u64 {
         self.register(target).map_or_else(|| self.recent.version(target.seed), Register::version)
+    }
+
+    #[inline]
+    fn prefetch_floor(&self, target: &Target) {
+        match self.register(target) {
+            Some(register) => register.prefetch(),
+            None => self.recent.prefetch(target.seed),
+        }
     }
 
     /// Encodes `op`, applied to `self.path`, into `command`.

@@ -29,6 +29,12 @@ impl Popular {
         self.drawn.pop().expect("just refilled")
     }
 
+    /// The file that [`next`](Self::next) will give, if that has been drawn.
+    #[inline]
+    pub fn upcoming(&self) -> Option<&Target> {
+        self.drawn.last().map(|(target, _)| target)
+    }
+
     #[inline]
     pub fn place(&self) -> HotPlace {
         self.place

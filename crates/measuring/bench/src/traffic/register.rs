@@ -8,6 +8,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use gridlog_machine::cache::fetch_line;
 use gridlog_metadata::api::Attributes;
 
 use super::page::is_as_made;
@@ -36,6 +37,11 @@ impl Register {
         let zero = || AtomicU64::new(0);
         let values = std::array::from_fn(|_| zero());
         Register { id: zero(), version: zero(), token: zero(), values }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        fetch_line(&self.version);
     }
 
     pub fn version(&self) -> u64 {
@@ -98,6 +104,11 @@ impl Recent {
     pub fn version(&self, file: FileSeed) -> u64 {
         let (known, version) = self.0[file.0 as usize % RECENT_FILES];
         if known == file { version } else { 0 }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, file: FileSeed) {
+        fetch_line(&self.0[file.0 as usize % RECENT_FILES]);
     }
 
     /// No read can show a file older than it was made, so that is not worth a place.

@@ -41,6 +41,14 @@ impl Sender {
     }
 
     #[inline]
+    pub fn prefetch(&self) {
+        match self {
+            Sender::Namespace(pipeline) => pipeline.prefetch(),
+            Sender::KeyValue(pipeline) => pipeline.prefetch(),
+        }
+    }
+
+    #[inline]
     pub fn submit(
         &mut self,
         route: Route,
