@@ -104,3 +104,13 @@ fn two_generators_run_every_scenario_in_one_volume_after_a_run_was_killed() {
         assert!(report["scenarios"][name]["finished"].as_u64() > Some(0), "{name}: {report}");
     }
 }
+
+#[test]
+fn the_writes_of_a_few_connections_can_go_under_many_sessions() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::launch(GRIDLOG, dir.path().join("c"), &Layout::default()).unwrap();
+    let run = "--workload many-sessions.toml --files 20000 --rate 3000 --seconds 2 --warmup 0 \
+               --threads 2 --connections 4 --json";
+    let report = checked(&finish(bench(&cluster, run)).0);
+    assert!(report["writes"]["rate"].as_f64() > Some(0.0), "{report}");
+}

@@ -7,7 +7,7 @@ use gridlog_metadata::api::Op;
 use gridlog_protocol::Route;
 
 use crate::routing::Router;
-use crate::{Cluster, Failure, Full, Options, Pipeline, Token};
+use crate::{Cluster, Failure, Full, Identity, Options, Pipeline, Token};
 
 /// A [`Pipeline`] that routes each operation and follows its redirects, as a
 /// [`Namespace`](crate::Namespace) does. Submit some, then [`drive`](Self::drive).
@@ -43,6 +43,18 @@ impl NamespacePipeline {
         token: Token,
     ) -> Result<(), Full> {
         self.router.submit_encoded(&mut self.pipeline, route, is_read, command, token)
+    }
+
+    /// See [`Router::submit_encoded_once_as`].
+    #[inline]
+    pub fn submit_encoded_once_as(
+        &mut self,
+        identity: Identity,
+        route: Route,
+        command: &[u8],
+        token: Token,
+    ) -> Result<(), Full> {
+        self.router.submit_encoded_once_as(&mut self.pipeline, identity, route, command, token)
     }
 
     #[inline]

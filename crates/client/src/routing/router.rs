@@ -16,7 +16,7 @@ use super::destination::{self, Needs};
 use super::operation::{is_outcome, op_of};
 use super::{Operation, RouteCache, Step};
 use crate::core::{Diverted, Layer, OnDone, Session};
-use crate::{Call, Failure, Full, Token};
+use crate::{Call, Failure, Full, Identity, Token};
 
 /// The largest token that a caller may use. The router keeps the others for its own requests.
 pub const MAX_TOKEN: Token = Token::MAX >> 1;
@@ -39,6 +39,21 @@ pub struct Router {
     reroutes: bool,
     /// Its certificate says [where an operation may search](Operation::within).
     pub(crate) cluster: Option<Box<crate::Cluster>>,
+}
+
+/// How a first attempt is sent.
+#[derive(Clone, Copy)]
+enum Sort {
+    Read,
+    Write,
+    WriteAs(Identity),
+}
+
+impl Sort {
+    #[inline]
+    fn of(is_read: bool) -> Sort {
+        if is_read { Sort::Read } else { Sort::Write }
+    }
 }
 
 /// The one partition to which the first attempt at `op` goes, if that is all there is to sending it.
@@ -99,11 +114,12 @@ impl Router {
         command.clear();
         codec::append(&op, &mut command);
         gridlog_metadata::api::Options::default().for_op(&op).append_to(&mut command);
+        let sort = Sort::of(op.is_read());
         let taken = match op {
             _ if op.is_about_layout() || op.width() > 1 && !matches!(op, Op::Txn { .. }) => {
                 self.submit_slowly(session, &command, token)
             }
-            _ => self.submit_routed(session, || op, op.route(), op.is_read(), &command, token),
+            _ => self.submit_routed(session, || op, op.route(), sort, &command, token),
         };
         self.command = command;
         taken
@@ -120,7 +136,25 @@ impl Router {
         command: &[u8],
         token: Token,
     ) -> Result<(), Full> {
-        self.submit_routed(session, || op_of(command), route, is_read, command, token)
+        self.submit_routed(session, || op_of(command), route, Sort::of(is_read), command, token)
+    }
+
+    /// The same for a write whose first attempt goes under a session of the caller's, in which all
+    /// earlier writes have had their outcomes. A load generator stands in for many clients with it.
+    ///
+    /// **The write must not be repeated.** After a redirect it goes on under `session`'s own numbers,
+    /// so a repeat could run it again. [`Namespace::execute_as`](crate::Namespace::execute_as) is for that.
+    #[inline]
+    pub fn submit_encoded_once_as(
+        &mut self,
+        session: &mut Session,
+        identity: Identity,
+        route: Route,
+        command: &[u8],
+        token: Token,
+    ) -> Result<(), Full> {
+        let sort = Sort::WriteAs(identity);
+        self.submit_routed(session, || op_of(command), route, sort, command, token)
     }
 
     /// `op` gives the operation that `command` encodes. Only a split volume needs it.
@@ -130,7 +164,7 @@ impl Router {
         session: &mut Session,
         op: impl FnOnce() -> Op<'a>,
         mut route: Route,
-        is_read: bool,
+        sort: Sort,
         command: &[u8],
         token: Token,
     ) -> Result<(), Full> {
@@ -148,13 +182,16 @@ impl Router {
             is_tentative = self.reroutes && destination::leaves_homes(&cached, &route);
             route = cached;
         }
-        let call = match route {
-            Route::One(partition) if is_read => Call::Read { partition, query: command },
-            Route::One(_) => Call::Write { route, width: txn_width(command), command },
-            Route::Many(_) => {
-                self.cache.counters().count(Event::Transaction);
-                Call::Write { route, width: txn_width(command), command }
+        if let Route::Many(_) = route {
+            self.cache.counters().count(Event::Transaction);
+        }
+        let call = match (sort, route) {
+            (Sort::Read, Route::One(partition)) => Call::Read { partition, query: command },
+            (Sort::WriteAs(identity), route) => {
+                let width = txn_width(command);
+                Call::WriteAs { identity, floor: identity.seq, route, width, command }
             }
+            (_, route) => Call::Write { route, width: txn_width(command), command },
         };
         match is_tentative {
             true => session.submit_tentatively(call, session.options().timeout, token),

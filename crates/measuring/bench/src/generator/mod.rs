@@ -64,6 +64,15 @@ impl Plan {
         ((middle << 31) / u64::from(self.workload.clients.connections)) as u32
     }
 
+    /// Its share of the workload's further sessions, which goes by its connections.
+    fn sessions(&self) -> u32 {
+        let clients = &self.workload.clients;
+        let before = |connection: u32| {
+            u64::from(clients.sessions) * u64::from(connection) / u64::from(clients.connections)
+        };
+        (before(self.first + self.connections) - before(self.first)) as u32
+    }
+
     fn split(&self, among: u32) -> impl Iterator<Item = Plan> {
         (0..among).map(move |index| Plan {
             workload: self.workload.clone(),

@@ -137,6 +137,9 @@ pub struct Bursts {
 pub struct Clients {
     /// Each has its own session.
     pub connections: u32,
+    /// Further sessions, which take turns at the writes and have one outstanding each. A write that
+    /// finds them all busy goes under its connection's session.
+    pub sessions: u32,
     /// The most requests that one connection has outstanding.
     pub in_flight: u32,
     /// Up to this many requests that are due together go to the same connection.
@@ -295,6 +298,7 @@ impl Default for Clients {
     fn default() -> Self {
         Clients {
             connections: 256,
+            sessions: 0,
             in_flight: 1024,
             requests_per_packet: 128,
             timeout_ms: 5000,

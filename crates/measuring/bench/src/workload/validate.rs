@@ -49,6 +49,7 @@ impl Workload {
     fn validate_clients(&self) -> Result<(), Invalid> {
         let clients = &self.clients;
         within("clients.connections", clients.connections, 1..=1_000_000)?;
+        within("clients.sessions", clients.sessions, 0..=1_000_000)?;
         within("clients.in_flight", clients.in_flight, 1..=1024)?;
         within("clients.requests_per_packet", clients.requests_per_packet, 1..=1024)?;
         within("clients.timeout_ms", clients.timeout_ms, 100..=60_000)?;

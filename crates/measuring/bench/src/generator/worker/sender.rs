@@ -2,7 +2,7 @@
 
 use std::task::Context;
 
-use gridlog_client::{Cluster, Failure, Full, NamespacePipeline, Options, Pipeline, Token};
+use gridlog_client::{Call, Cluster, Failure, Full, Identity, NamespacePipeline, Options, Pipeline, Token};
 use gridlog_protocol::Route;
 
 use crate::workload::Workload;
@@ -62,6 +62,26 @@ impl Sender {
                 pipeline.submit_read(route.first(), command, token)
             }
             Sender::KeyValue(pipeline) => pipeline.submit_write(route, 1, command, token),
+        }
+    }
+
+    /// Sends a write under a session other than its own, which has no other write outstanding.
+    #[inline]
+    pub fn submit_as(
+        &mut self,
+        identity: Identity,
+        route: Route,
+        command: &[u8],
+        token: Token,
+    ) -> Result<(), Full> {
+        match self {
+            Sender::Namespace(pipeline) => {
+                pipeline.submit_encoded_once_as(identity, route, command, token)
+            }
+            Sender::KeyValue(pipeline) => {
+                let call = Call::WriteAs { identity, floor: identity.seq, route, width: 1, command };
+                pipeline.submit(call, token)
+            }
         }
     }
 
