@@ -90,7 +90,8 @@ mod tests {
     async fn bytes_come_in_order_up_to_the_end_and_no_buffer_is_kept() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (mut reader, (mut writer, _)) = (ReadAhead::new(socket), listener.accept().await.unwrap());
+        let (mut reader, (mut writer, _)) =
+            (ReadAhead::new(socket), listener.accept().await.unwrap());
         let sent: Vec<u8> = (0..1_000_000u32).map(|index| (index % 251) as u8).collect();
         let mut received = Vec::new();
         let write = async {

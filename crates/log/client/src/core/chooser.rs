@@ -80,6 +80,10 @@ impl Chooser {
         self.sidecar_tries = if is_at_sidecar { 0 } else { self.sidecar_tries + 1 };
     }
 
+    pub fn forgive_sidecar(&mut self, sidecar: NodeId) {
+        self.blamed.retain(|&(blamed, _)| blamed != sidecar);
+    }
+
     pub fn choose(&mut self, view: &View, redirect: Option<NodeId>, now: Time) -> Choice {
         self.blamed.retain(|&(_, at)| now.since(at) < GRUDGE);
         self.choose_despite(&self.blamed, self.sidecar_tries, view, redirect)

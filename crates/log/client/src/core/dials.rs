@@ -4,7 +4,7 @@
 //! would stall. Its other sessions would take their own nodes for silent, and most of the handshakes
 //! would time out half done, and begin again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use gridlog_protocol::{NodeId, Time};
 const DIALS_AT_ONCE: usize = 32;
 
 /// What a session stands to gain from a dial.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Urgency {
     /// A call to a frozen sidecar lasts until it times out. Sessions that try to return to it must
     /// leave most of the permits to those that have yet to get away.
@@ -33,7 +33,7 @@ pub struct Dials(Arc<Mutex<State>>);
 struct State {
     /// The permits that are out, by when they lapse and then by number. They lapse because a session
     /// may be left undriven in the middle of a dial.
-    permits: BTreeSet<(Time, u64)>,
+    permits: BTreeMap<(Time, u64), Urgency>,
     issued: u64,
     /// The nodes that let a dial time out, and until when that is held against them.
     mute: BTreeMap<NodeId, Time>,
@@ -53,22 +53,23 @@ impl Dials {
     /// `timeout` is for a dial that has the processor almost to itself.
     pub fn permit(&self, urgency: Urgency, timeout: Duration, now: Time) -> Option<Permit> {
         let limit = match urgency {
-            Urgency::ReturningToSidecar => DIALS_AT_ONCE / 4,
-            Urgency::Usual => DIALS_AT_ONCE,
+            Urgency::ReturningToSidecar | Urgency::Usual => DIALS_AT_ONCE,
             Urgency::Stopped => DIALS_AT_ONCE * 4,
         };
         let mut state = self.lock();
-        while state.permits.first().is_some_and(|&(lapse, _)| lapse < now) {
+        while state.permits.first_key_value().is_some_and(|(&(lapse, _), _)| lapse < now) {
             state.permits.pop_first();
         }
         let others = state.permits.len();
-        if others >= limit {
+        let alike = || state.permits.values().filter(|&&other| other == urgency).count();
+        if others >= limit || urgency == Urgency::ReturningToSidecar && alike() >= DIALS_AT_ONCE / 4
+        {
             return None;
         }
         let timeout = timeout * (1 + others / DIALS_AT_ONCE) as u32;
         state.issued += 1;
         let key = (now + timeout, state.issued);
-        state.permits.insert(key);
+        state.permits.insert(key, urgency);
         Some(Permit { dials: self.clone(), key, timeout, is_scarce: others >= DIALS_AT_ONCE / 2 })
     }
 

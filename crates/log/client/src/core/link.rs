@@ -12,6 +12,7 @@ use gridlog_protocol::{NodeId, Principal, Tag, Time, codec};
 use gridlog_transport::frame;
 use gridlog_transport::handshake::{CallerReader, Greeting};
 
+use super::send_window::is_behind;
 use super::{Directory, USUAL_REQUEST_BYTES};
 
 /// Requests wait in the window, where they can still fail definitely, while this much is unsent.
@@ -191,6 +192,11 @@ impl Link {
 
     pub(super) fn distance(&self) -> Duration {
         self.welcome.map_or(Duration::ZERO, |welcome| welcome.distance_with_unbatcher)
+    }
+
+    /// Whether its node was behind with reading its clients at the last ping.
+    pub(super) fn is_behind(&self) -> bool {
+        is_behind(self.read_wait)
     }
 
     pub(super) fn is_leaving(&self) -> bool {

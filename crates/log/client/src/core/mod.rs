@@ -24,6 +24,7 @@ mod scout;
 mod send_window;
 mod shelf;
 mod spacing;
+mod standby;
 mod steering;
 mod vacancies;
 mod window;

@@ -27,6 +27,11 @@ const LEAST_REQUESTS: usize = 8;
 const MOST_SPREAD: Duration = Duration::from_millis(400);
 const SPREAD_MEMORY: Duration = Duration::from_secs(10);
 
+/// Whether a batcher at which a ping waited so long has more clients than it keeps up with.
+pub fn is_behind(read_wait: Duration) -> bool {
+    read_wait > Overload::TOLERATED_WAIT / 2
+}
+
 pub struct SendWindow {
     /// How many requests may be sent for each ping.
     size: usize,
@@ -129,7 +134,7 @@ impl SendWindow {
     }
 
     fn on_pong(&mut self, took: Duration, read_wait: Duration, in_flight: usize) {
-        let is_behind = read_wait > Overload::TOLERATED_WAIT / 2;
+        let is_behind = is_behind(read_wait);
         if is_behind {
             (self.slowest.0, self.is_regrowing) = (Duration::ZERO, false);
         }

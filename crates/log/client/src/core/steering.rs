@@ -22,6 +22,7 @@ use super::directory::{Directory, View};
 use super::link::{Dialler, Link, LinkId};
 use super::pair::Pair;
 use super::scout::{Doubt, Scout};
+use super::standby::{LongestPause, Standby};
 
 // In multiples of the cluster's patience.
 const SILENCE: u32 = 2;
@@ -33,8 +34,12 @@ const CALM_STAY: u32 = 200;
 /// A sidecar is no network away, so it is pinged and given up on this many times sooner.
 const SIDECAR_HASTE: u32 = 4;
 /// A sidecar that answers pings shares its clients' view of the network. If they all left whenever
-/// the cluster stalled, they would swamp the few batchers behind. So they wait this many times longer.
+/// the cluster stalled, they would swamp the few batchers behind. So they wait this many times longer,
+/// and put up with this many times the distance.
 const SIDECAR_LOYALTY: u32 = 4;
+/// A sidecar that has been silent for longer than this was frozen, and not merely short of CPU. It is
+/// in multiples of the cluster's patience.
+const LONGEST_PAUSE: u32 = 4;
 
 /// In multiples of the silence that a session puts up with.
 const BRIEF_STAY: u32 = 5;
@@ -101,10 +106,12 @@ pub struct Steering {
     patience: Duration,
     active: Option<Pair>,
     adopted: Time,
-    /// The pair before, while answers may still come from it. These two are boxed because a session
-    /// seldom has either, and they would double its size.
+    /// The pair before, while answers may still come from it. These three are boxed because a session
+    /// seldom has any, and they would double its size.
     retired: Option<Box<Pair>>,
     candidate: Option<(Box<Pair>, Motive)>,
+    standby: Option<Box<Standby>>,
+    sidecar_pause: LongestPause,
     permit: Option<Permit>,
     denied: Option<Denied>,
     redirect: Option<NodeId>,
@@ -141,6 +148,8 @@ impl Steering {
             adopted: Time(0),
             retired: None,
             candidate: None,
+            standby: None,
+            sidecar_pause: LongestPause::default(),
             permit: None,
             denied: None,
             redirect: None,
@@ -158,6 +167,7 @@ impl Steering {
     pub fn links(&mut self) -> impl Iterator<Item = &mut Link> {
         let candidate = self.candidate.as_mut().map(|(pair, _)| &mut **pair);
         let pairs = self.active.iter_mut().chain(self.retired.as_deref_mut()).chain(candidate);
+        let pairs = pairs.chain(self.standby.as_mut().map(|standby| &mut standby.pair));
         pairs.flat_map(Pair::links_mut).chain(&mut self.scout.links)
     }
 
@@ -179,18 +189,25 @@ impl Steering {
     }
 
     pub fn on_welcome(&mut self, id: LinkId, tag: Tag, welcome: Welcome, now: Time) {
-        let slow = self.slow();
+        let (near, near_sidecar) = (self.slow(), self.near_sidecar());
         self.scout.hear_of(welcome.epoch);
         let Some(link) = self.link(id) else { return };
+        // The first answer has waited for the handshake too.
+        let is_sidecars_pong = link.is_local && link.awaits_pong && link.welcome.is_some();
+        let pinged = is_sidecars_pong.then_some(link.pinged);
         let is_news = link.welcome.is_none_or(|before| before.epoch != welcome.epoch);
         let address = is_news.then(|| link.address().to_owned());
         let distant_since = link.distant_since;
-        link.on_welcome(tag, welcome, slow, now);
+        link.on_welcome(tag, welcome, if link.is_local { near_sidecar } else { near }, now);
         // That no other batcher was nearer says nothing of a new fault.
         if link.distant_since != distant_since && self.batcher().is_some_and(|it| it.id() == id) {
             self.no_nearer = (0, Time(0));
         }
         address.iter().for_each(|it| self.scout.directory.note_epoch(it, welcome.epoch));
+        let pause = pinged.map(|pinged| now.since(pinged));
+        if let Some(pause) = pause.filter(|&it| it <= self.patience * LONGEST_PAUSE) {
+            self.sidecar_pause.observe(pause, self.patience * CALM_STAY, now);
+        }
     }
 
     /// Requests have had outcomes on that link, so the batcher that goes with it is alive. Its pong
@@ -215,7 +232,8 @@ impl Steering {
             self.chooser.blame(&pair, alarm.now, is_broken);
         }
         self.retired.take_if(|pair| pair.links().all(is_broken));
-        let moved = self.judge_candidate(demand, alarm);
+        let moved = self.return_to_standby(demand, alarm);
+        let moved = moved.or_else(|| self.judge_candidate(demand, alarm));
         // A pair that serves would have told us of a new epoch. One that is cut off may have been
         // removed without ever hearing of it.
         let doubt = match self.motive(demand, alarm).filter(|_| self.failures >= QUICK_FAILURES) {
@@ -247,8 +265,13 @@ impl Steering {
         Distance::near(self.patience)
     }
 
-    fn silence(&self) -> Duration {
-        Backoff::unbounded(self.patience * SILENCE / self.haste()).after(self.silences)
+    fn near_sidecar(&self) -> Duration {
+        self.slow() * SIDECAR_LOYALTY
+    }
+
+    fn silence(&self, now: Time) -> Duration {
+        let usual = Backoff::unbounded(self.patience * SILENCE / self.haste()).after(self.silences);
+        if self.is_at_sidecar() { usual.max(2 * self.sidecar_pause.at(now)) } else { usual }
     }
 
     fn is_at_sidecar(&self) -> bool {
@@ -268,7 +291,7 @@ impl Steering {
     }
 
     fn ping(&mut self, demand: Demand, alarm: &mut Alarm) {
-        let silence = self.silence();
+        let silence = self.silence(alarm.now);
         let Some(pair) = &mut self.active else { return };
         let is_unwilling = pair.is_unwilling();
         for link in pair.links_mut().filter(|link| !link.awaits_pong) {
@@ -297,7 +320,7 @@ impl Steering {
     }
 
     fn is_silent(&self, link: &Link, alarm: &mut Alarm) -> bool {
-        link.silent_since().is_some_and(|since| alarm.due(since + self.silence()))
+        link.silent_since().is_some_and(|since| alarm.due(since + self.silence(alarm.now)))
     }
 
     fn motive(&self, demand: Demand, alarm: &mut Alarm) -> Option<Motive> {
@@ -315,12 +338,18 @@ impl Steering {
             let limit = self.wait_for_results(first) + log_delay * 3;
             let loyalty = if self.is_at_sidecar() { SIDECAR_LOYALTY } else { 1 };
             // While the batcher knows why results do not come, only a nearer one would do better.
-            if alarm.due(since.max(self.adopted).max(pair.batcher.last_cut_off) + limit * loyalty) {
+            let since = since.max(self.adopted).max(pair.batcher.last_cut_off);
+            let resigned_until = if self.is_at_sidecar() { self.resigned_until } else { Time(0) };
+            if alarm.due(resigned_until.max(since + limit * loyalty)) {
                 return Some(Motive::Starved);
             }
         }
         if pair.is_unwilling() {
             return Some(Motive::Dismissed);
+        }
+        // No other batcher is as good as its sidecar, so looking for one must not put off the return.
+        if self.has_lost_sidecar() && alarm.due(self.next_homing) {
+            return Some(Motive::Homing);
         }
         // When a shard fails, every batcher reports it, but those that are idle do so later.
         if let Some(since) = pair.batcher.distant_since
@@ -381,7 +410,10 @@ impl Steering {
         let choice = self.chooser.choose(&view, self.redirect.take().or(told), alarm.now);
         // A fresh connection can cure silence, but nothing else.
         let is_same = self.active.as_ref().is_some_and(|pair| pair.choice == choice);
+        let is_on_standby = (self.standby.as_ref())
+            .is_some_and(|it| it.pair.choice == choice && !self.is_silent(&it.pair.batcher, alarm));
         let is_pointless = (is_same && motive != Motive::Silent)
+            || (is_on_standby && motive == Motive::Homing)
             || (view.membership.plain && motive >= Motive::Distant);
         if is_pointless {
             self.give_up(motive, alarm.now);
@@ -412,7 +444,8 @@ impl Steering {
         if motive == Motive::Slow && times > 0 {
             return self.resign(alarm.now);
         }
-        let most = if motive == Motive::Homing { IDLE_PING } else { BUSY_PING / 2 };
+        let can_wait = motive == Motive::Homing && !self.has_lost_sidecar();
+        let most = if can_wait { IDLE_PING } else { BUSY_PING / 2 };
         let backoff = Backoff { first: self.patience / 2, longest: self.patience * most };
         let until = alarm.now + jittered(backoff.after(times), &mut self.rng);
         self.denied = Some(Denied { motive, times: times.saturating_add(1), until });
@@ -421,7 +454,7 @@ impl Steering {
 
     fn blame_active(&mut self, motive: Motive, view: &View, alarm: &mut Alarm) {
         let Some(pair) = &self.active else { return };
-        let (now, silence, slow) = (alarm.now, self.silence(), self.slow());
+        let (now, silence, slow) = (alarm.now, self.silence(alarm.now), self.slow());
         match motive {
             Motive::Silent => self.chooser.blame(pair, now, |link| {
                 link.silent_since().is_some_and(|since| now.since(since) >= silence)
@@ -458,6 +491,36 @@ impl Steering {
     /// It grows, so that a cluster that is far away or swamped with connections is still reached.
     fn dial_timeout(&self) -> Duration {
         Backoff::unbounded(self.patience * SILENCE).after((self.failures / 2).min(4))
+    }
+
+    /// Goes back to the sidecar that it has left, if that answers and the other batcher is no better.
+    fn return_to_standby(&mut self, demand: Demand, alarm: &mut Alarm) -> Option<Motive> {
+        let mut standby = self.standby.take().filter(|standby| !standby.is_useless())?;
+        let rest = (self.patience * BUSY_PING / 2).mul_f64(self.jitter);
+        let is_worse = |sidecar| {
+            self.active.as_ref().is_some_and(|it| self.is_worse_than(sidecar, &it.batcher))
+        };
+        if standby.poll(rest, alarm).is_none_or(is_worse) {
+            self.standby = Some(standby);
+            return None;
+        }
+        let motive = self.motive(demand, alarm).unwrap_or(Motive::Homing);
+        if let Some(view) = self.scout.view.clone() {
+            // If the sidecar fails it again, it should go to another batcher than this.
+            self.blame_active(motive, &view, alarm);
+            self.chooser.forgive_sidecar(standby.pair.choice.batcher);
+        }
+        self.candidate = None;
+        self.adopt(standby.pair, motive, alarm.now);
+        Some(motive)
+    }
+
+    /// Whether a session would be much better off at `other` than at its `sidecar`. The way to the
+    /// other counts too, which has its queue in it.
+    fn is_worse_than(&self, sidecar: &Link, other: &Link) -> bool {
+        let mut through_other = Distance::from(other.distance());
+        through_other.furthest += other.round_trip;
+        Distance::from(sidecar.distance()).is_much_further_than(through_other, self.near_sidecar())
     }
 
     fn judge_candidate(&mut self, demand: Demand, alarm: &mut Alarm) -> Option<Motive> {
@@ -500,6 +563,10 @@ impl Steering {
             // When others say the same, the trouble is the whole cluster's, and hurry adds to it.
             self.failures = self.failures.max(QUICK_FAILURES);
         }
+        if motive == Motive::Starved && self.is_at_sidecar() && pair.batcher.is_behind() {
+            // Every host is probably calling, and each handshake puts the batchers further behind.
+            self.resign(now);
+        }
         self.give_up(motive, now);
         None
     }
@@ -510,11 +577,25 @@ impl Steering {
         let is_much_further = |one: Duration, other: Duration| {
             Distance::from(one).is_much_further_than(other.into(), self.slow())
         };
+        let leaves_sidecar = self.is_at_sidecar() && !candidate.batcher.is_local;
         // A candidate's first round trip includes connecting, so it counts about double.
         match motive {
             Motive::Lost | Motive::Silent => true,
             _ if candidate.is_unwilling() => false,
+            // A batcher that is behind has all the clients that it can carry.
+            Motive::Starved | Motive::Distant
+                if leaves_sidecar && candidate.batcher.is_behind() =>
+            {
+                false
+            }
             Motive::Starved | Motive::Dismissed => true,
+            Motive::Distant if leaves_sidecar => {
+                self.active.iter().any(|it| self.is_worse_than(&it.batcher, &candidate.batcher))
+            }
+            // The handshake is slow on a host that is short of CPU, and staying away takes more of it.
+            _ if candidate.batcher.is_local && !self.is_at_sidecar() => {
+                !self.active.iter().any(|it| self.is_worse_than(&candidate.batcher, &it.batcher))
+            }
             Motive::Distant => is_much_further(distance, candidate.batcher.distance()),
             _ if is_much_further(candidate.batcher.distance(), distance) => false,
             Motive::Slow => {
@@ -558,21 +639,31 @@ impl Steering {
         // The stay ended with the silence. Where nodes are far away, the search after it is long too.
         let silences = self.active.iter().flat_map(Pair::links).filter_map(Link::silent_since);
         let left = silences.min().filter(|_| motive == Motive::Silent).unwrap_or(now);
-        let was_brief = left.since(self.adopted) < self.silence() * BRIEF_STAY;
-        self.retired = self.active.replace(pair).filter(|_| motive.is_orderly()).map(Box::new);
+        let was_brief = left.since(self.adopted) < self.silence(now) * BRIEF_STAY;
+        let is_sidecar = pair.batcher.is_local;
+        let mut before = self.active.replace(pair);
+        let sidecar = before.take_if(|it| it.batcher.is_local && !is_sidecar && !it.is_unwilling());
+        self.retired = before.filter(|_| motive.is_orderly()).map(Box::new);
         let counts = match motive {
             Motive::Starved => (self.starvations.saturating_add(1), self.silences),
             Motive::Silent if was_brief => (self.starvations, (self.silences + 1).min(4)),
             _ if was_brief => (0, self.silences),
             _ => (0, 0),
         };
-        if motive == Motive::Slow {
+        if is_sidecar {
+            (self.standby, self.resigned_until) = (None, Time(0));
+        } else if motive == Motive::Slow {
             // If this pair is slow too, the cause is load, and sessions that kept moving would do so in herds.
             self.resign(now);
         }
         self.adopted = now;
         self.settle(now);
         (self.starvations, self.silences) = counts;
+        if let Some(pair) = sidecar {
+            // An answer ends a silence. It does not show that any other trouble has passed.
+            let not_before = if motive == Motive::Silent { now } else { self.next_homing };
+            self.standby = Some(Box::new(Standby::new(pair, not_before)));
+        }
         if counts != (0, 0) && self.next_homing == Time::NEVER {
             // They must be forgotten even at home, or the next real failure would be noticed late.
             self.next_homing = now + jittered(self.patience * CALM_STAY, &mut self.rng);

@@ -180,3 +180,95 @@ fn it_leaves_a_sidecar_at_once_that_has_lost_one_shard_more_than_the_other_batch
         assert_ne!(world.batcher(), sidecar);
     }
 }
+
+/// Freezes the sidecar for so long, and then has it answer all that it was sent, as a real one does.
+fn pause(world: &mut World, sidecar: NodeId, ms: u64) {
+    world.health.insert(sidecar, Health::PausedUntil(world.now_ms + ms));
+    world.read_for(ms);
+    world.health.remove(&sidecar);
+}
+
+#[test]
+fn it_returns_without_a_dial_as_soon_as_a_paused_sidecar_answers() {
+    for (mut world, sidecar) in worlds() {
+        let dials = world.dials;
+        pause(&mut world, sidecar, 150);
+        world.read_for(5);
+        assert_eq!((world.batcher(), world.dials), (sidecar, dials + 1));
+    }
+}
+
+#[test]
+fn only_the_first_of_a_sidecars_short_pauses_moves_it_and_a_later_freeze_is_noticed_quickly() {
+    for (mut world, sidecar) in worlds() {
+        let dials = world.dials;
+        for _ in 0..20 {
+            pause(&mut world, sidecar, 150);
+            world.read_for(600);
+        }
+        assert_eq!((world.batcher(), world.dials), (sidecar, dials + 1));
+        world.read_for(21_000);
+        world.health.insert(sidecar, Health::Frozen);
+        assert!(world.read_for(1_000) < 100);
+    }
+}
+
+#[test]
+fn it_returns_to_a_sidecar_whose_handshake_is_slow() {
+    for (mut world, sidecar) in worlds() {
+        world.health.insert(sidecar, Health::Dead);
+        world.read_for(100);
+        world.health.insert(sidecar, Health::Slow(30));
+        world.read_for(1_300);
+        assert_eq!(world.batcher(), sidecar);
+    }
+}
+
+#[test]
+fn it_calls_nobody_while_its_sidecar_is_only_a_little_further_than_the_others() {
+    for (mut world, sidecar) in worlds() {
+        let dials = world.dials;
+        world.health.insert(sidecar, Health::Distant(60));
+        world.read_for(10_000);
+        assert_eq!((world.batcher(), world.dials), (sidecar, dials));
+    }
+}
+
+#[test]
+fn it_leaves_a_distant_sidecar_only_while_another_batcher_is_better() {
+    for (mut world, sidecar) in worlds() {
+        world.health.insert(sidecar, Health::Distant(150));
+        world.read_for(2_000);
+        assert_ne!(world.batcher(), sidecar);
+        world.set_all(Health::Slow(90));
+        world.health.insert(sidecar, Health::Distant(150));
+        world.read_for(2_000);
+        assert_eq!(world.batcher(), sidecar);
+        let attempts = world.attempts.len();
+        world.read_for(10_000);
+        assert!(world.attempts[attempts..].iter().all(|attempt| attempt.batcher == sidecar));
+    }
+}
+
+#[test]
+fn it_does_not_leave_a_sidecar_that_answers_for_a_batcher_that_is_behind() {
+    for (mut world, sidecar) in worlds() {
+        let dials = world.dials;
+        (world.crowd_ms, world.otherwise) = (30, Answered(8_000));
+        world.call(READ).0.unwrap();
+        assert!(world.dials <= dials + 2, "it dialled {} times", world.dials - dials);
+        assert!(world.attempts.iter().all(|attempt| attempt.batcher == sidecar));
+    }
+}
+
+#[test]
+fn it_leaves_a_sidecar_that_gives_no_results_and_lets_go_of_one_that_is_stopping() {
+    for (mut world, sidecar) in worlds() {
+        world.health.insert(sidecar, Health::CutOff);
+        world.call(READ).0.unwrap();
+        assert_ne!(world.batcher(), sidecar);
+        world.drain(sidecar);
+        world.read_for(10);
+        assert!(world.session.links().all(|link| link.node() != Some(sidecar)));
+    }
+}

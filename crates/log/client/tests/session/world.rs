@@ -27,6 +27,8 @@ pub enum Health {
     Well,
     Dead,
     Frozen,
+    /// It answers nothing before this millisecond, and then all that it has been sent.
+    PausedUntil(u64),
     /// It answers pings, but hears nothing from the rest of the cluster.
     CutOff,
     Leaving,
@@ -476,6 +478,7 @@ impl World {
         let delay = match self.health_of(self.conns[&link].node) {
             Health::Dead | Health::Frozen => return,
             Health::Slow(delay) => delay,
+            Health::PausedUntil(end_ms) => end_ms.saturating_sub(self.now_ms),
             _ => 0,
         };
         let is_thin = self.thin_node.is_none_or(|it| it == self.conns[&link].node);

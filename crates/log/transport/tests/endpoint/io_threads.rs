@@ -10,7 +10,8 @@ use crate::harness::*;
 
 /// A node that hands every client to an I/O thread at once, and some clients that it has.
 fn busy_node(limits: Limits) -> (Node, Vec<Caller>) {
-    let mut node = Node::with(1, Limits { io_threads: 2, busy_reads_per_second: 0, ..limits }, None);
+    let mut node =
+        Node::with(1, Limits { io_threads: 2, busy_reads_per_second: 0, ..limits }, None);
     let callers = (0..40).map(|_| node.admit().0).collect();
     (node, callers)
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use gridlog_flow::RetryBudget;
 use gridlog_machine::cache::fetch_line;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
-use gridlog_protocol::{ClientId, Participants, PartitionId, Placement, Route, Settings, Tag, Time};
+use gridlog_protocol::{
+    ClientId, Participants, PartitionId, Placement, Route, Settings, Tag, Time,
+};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 

@@ -2,7 +2,9 @@
 
 use std::task::Context;
 
-use gridlog_client::{Call, Cluster, Failure, Full, Identity, NamespacePipeline, Options, Pipeline, Token};
+use gridlog_client::{
+    Call, Cluster, Failure, Full, Identity, NamespacePipeline, Options, Pipeline, Token,
+};
 use gridlog_protocol::Route;
 
 use crate::workload::Workload;
@@ -79,7 +81,8 @@ impl Sender {
                 pipeline.submit_encoded_once_as(identity, route, command, token)
             }
             Sender::KeyValue(pipeline) => {
-                let call = Call::WriteAs { identity, floor: identity.seq, route, width: 1, command };
+                let call =
+                    Call::WriteAs { identity, floor: identity.seq, route, width: 1, command };
                 pipeline.submit(call, token)
             }
         }

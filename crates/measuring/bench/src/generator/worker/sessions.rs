@@ -28,7 +28,8 @@ impl Sessions {
         }
         let client = Client::new(cluster, Options::default());
         let opening = stream::iter(0..count).map(|_| client.open_session_with_ttl());
-        let opened: Result<Vec<_>, _> = opening.buffer_unordered(OPENING_AT_ONCE).try_collect().await;
+        let opened: Result<Vec<_>, _> =
+            opening.buffer_unordered(OPENING_AT_ONCE).try_collect().await;
         let opened = opened.context("a session could not be opened; lower clients.sessions")?;
         let idle = opened.iter().map(|it| (Identity { client: it.client, seq: Seq(1) }, now));
         Ok(Sessions { idle: idle.collect(), longest_idle: (opened[0].ttl / 2).as_nanos() as Nanos })
