@@ -25,7 +25,7 @@ pub struct Share {
 
 impl Share {
     /// A lane a core. On a machine with other nodes, its replicas share half of the cores.
-    /// A host's sidecars share a quarter of its cores, and leave the rest to the frontends.
+    /// A host's sidecars share a third of its cores, and leave the rest to the frontends.
     pub fn of(me: NodeId, membership: &Membership) -> Share {
         let mine = host(&membership.nodes[&me]);
         let here: Vec<_> = membership.nodes.values().filter(|it| host(it) == mine).collect();
@@ -34,7 +34,7 @@ impl Share {
         let parts = if here.len() == 1 { 1 } else { 2 * replicas };
         let is_sidecar = |member: &Member| member.roles.contains(&Role::Sidecar);
         let sidecars = here.iter().filter(|member| is_sidecar(member)).count().max(1);
-        let io_threads = if is_sidecar(&membership.nodes[&me]) { cores / 4 / sidecars } else { 0 };
+        let io_threads = if is_sidecar(&membership.nodes[&me]) { cores / 3 / sidecars } else { 0 };
         // Different loopback addresses are one machine too, and share its memory.
         let is_here = |it: &&Member| {
             host(it) == mine || is_loopback(it) && is_loopback(&membership.nodes[&me])
