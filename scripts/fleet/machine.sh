@@ -43,9 +43,10 @@ floor() {
 }
 
 collect() {
-  local log
-  for log in "$WORK"/data/*.log; do [[ ! -f $log ]] || tail -c 300000 "$log" >"$results/${log##*/}"; done
-  tar -cJf "$1/results.tar.xz" -C "$results" .
+  local copy=$WORK/collected log
+  cp -rT "$results" "$copy" # The samples grow meanwhile.
+  for log in "$WORK"/data/*.log; do [[ ! -f $log ]] || tail -c 300000 "$log" >"$copy/${log##*/}"; done
+  tar -cJf "$1/results.tar.xz" -C "$copy" .
 }
 
 case ${1:-} in
