@@ -26,8 +26,8 @@ Thirty frontends' hosts of 6 cores had a sidecar and 1,000 connections each. TLS
 | Requests | Median, ms | The slowest 1% | Refused | The limit |
 | --- | --- | --- | --- | --- |
 | 3.9 million a second for 240 s | Writes never, reads 118 | Refused | 18% | One lap of the floor: a median of 26 ms and a p99 of 186 |
-| Its first 76 s | Mean of those answered, 175 | Refused | 23%, and 92% of the writes | |
-| Its last 140 s, with the stand-ins frozen | Mean of those answered, 163 | Refused | 16%, and 35% of the writes | |
+| Its first 76 s | Mean of those answered, 179 | Refused | 24%, and 93% of the writes | |
+| Its last 140 s, with the stand-ins frozen | Mean of those answered, 166 | Refused | 16%, and 36% of the writes | |
 | 1.95 million for 180 s. A zone's nodes are killed after 62 s | Writes never, reads 90 | Writes refused, reads 768 | 18%, and as much before the kill | A median of 25 ms and a p99 of 184 |
 
 In those last 140 s, the machines spent their time like this. Each cell has the values that half, 90% and all of them were within.
