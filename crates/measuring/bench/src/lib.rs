@@ -34,6 +34,12 @@ pub use schedule::Disturbance;
 pub use tally::{Side, TICK_MS, Tally, Tick};
 pub use traffic::Verb;
 
+/// A workload's files and requests without a cluster, for benchmarks of one component.
+pub mod offline {
+    pub use crate::namespace::{Step, imports};
+    pub use crate::traffic::{Action, Fate, Request, ScenarioTraffic, Shared, ThreadInfo, Traffic};
+}
+
 fn unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
