@@ -14,6 +14,7 @@ mod memory;
 mod migration;
 mod parts;
 mod payloads;
+mod peers;
 mod probe;
 mod reclaiming;
 mod release_0_1;

@@ -31,7 +31,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::clients::Clients;
-use self::replica::{ROUND_NS, Replica};
+use self::replica::{ROUND_NS, Replica, processor_ns};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -64,7 +64,7 @@ struct Args {
     /// Keeps every rename within its directory, to tell what the others cost.
     #[arg(long)]
     no_crossing: bool,
-    /// Switches callgrind on after the warm-up.
+    /// Switches callgrind on after the warm-up, and times nothing.
     #[arg(long)]
     callgrind: bool,
     #[arg(long, default_value_t = 1)]
@@ -136,7 +136,8 @@ fn main() -> Result<()> {
         ScenarioTraffic::new(Shared::new(&workload), thread)
     };
 
-    let mut replica = Replica::new(args.lanes)?;
+    // Reading this clock crashes under valgrind.
+    let mut replica = Replica::new(args.lanes, if args.callgrind { || 0 } else { processor_ns })?;
     let mut clients = Clients::open(&mut replica, args.sessions);
     volume::spread(&mut clients, &mut replica, traffic(0), args.partitions)?;
     volume::load(&mut clients, &mut replica, &workload)?;

@@ -33,6 +33,7 @@ pub struct Replica {
     lanes: Vec<(Lane<Namespace>, Output)>,
     submitted: VecDeque<Vec<Submission>>,
     slot: Slot,
+    clock_ns: fn() -> u64,
 }
 
 /// Processor time, and the count of votes, aborts and messages.
@@ -46,7 +47,7 @@ pub struct Spent {
 }
 
 impl Replica {
-    pub fn new(count: usize) -> Result<Replica> {
+    pub fn new(count: usize, clock_ns: fn() -> u64) -> Result<Replica> {
         let membership = Layout::default().membership()?;
         let me = membership.replicas_of(SHARD).next().context("the layout has no replica")?;
         let lane = |index| {
@@ -56,7 +57,7 @@ impl Replica {
         let (lanes, slot) = ((0..count).map(lane).collect(), membership.since);
         let submitted = vec![Vec::new(); TRIP_ROUNDS].into();
         let (batch, queries, spent) = Default::default();
-        Ok(Replica { me, membership, batch, queries, spent, lanes, submitted, slot })
+        Ok(Replica { me, membership, batch, queries, spent, lanes, submitted, slot, clock_ns })
     }
 
     pub fn now_ns(&self) -> u64 {
@@ -76,9 +77,9 @@ impl Replica {
         let stamp = Stamp { clock: Some(Time(self.now_ns() / 1000)), ..Stamp::default() };
         let slots = [(self.slot, Value { stamp, body: Body::Batches(batches) })];
 
-        let (spent, mut last_ns) = (&mut self.spent, processor_ns());
+        let (spent, mut last_ns) = (&mut self.spent, (self.clock_ns)());
         let mut lap = |total_ns: &mut u64| {
-            let began_ns = std::mem::replace(&mut last_ns, processor_ns());
+            let began_ns = std::mem::replace(&mut last_ns, (self.clock_ns)());
             *total_ns += last_ns - began_ns;
             last_ns - began_ns
         };
@@ -105,7 +106,7 @@ impl Replica {
     }
 }
 
-fn processor_ns() -> u64 {
+pub fn processor_ns() -> u64 {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
