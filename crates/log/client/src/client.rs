@@ -90,7 +90,7 @@ impl Client {
             tls: cluster.tls.clone(),
         };
         let pipeline = cluster.pipeline(options);
-        let (received, taken, replies) = Default::default();
+        let (received, taken, replies, answers) = Default::default();
         let expiry = Box::pin(sleep(FOREVER));
         let mut worker = Worker {
             pipeline,
@@ -101,6 +101,7 @@ impl Client {
             taken,
             expiry,
             replies,
+            answers,
             has_yielded: false,
         };
         tokio::spawn(poll_fn(move |cx| worker.poll(cx)));
@@ -346,7 +347,18 @@ struct Worker {
     expiry: Pin<Box<Sleep>>,
     /// By token.
     replies: Slab<(Reply, Vec<u8>)>,
+    /// Only a buffer for [`deliver`].
+    answers: Vec<Answer>,
     has_yielded: bool,
+}
+
+type Answer = (Reply, Result<Vec<u8>, Failure>);
+
+/// A caller's channel has left the cache by now, and sending waits for each miss in turn. So all
+/// are read first, which lets the misses overlap.
+fn deliver(answers: &mut Vec<Answer>) {
+    answers.retain(|(reply, _)| !reply.is_closed());
+    answers.drain(..).for_each(|(reply, outcome)| _ = reply.send(outcome));
 }
 
 impl Worker {
@@ -367,8 +379,12 @@ impl Worker {
                 let (reply, mut buffer) = self.replies.remove(token as usize);
                 buffer.clear();
                 buffer.extend_from_slice(outcome.unwrap_or_default());
-                let _ = reply.send(outcome.map(|_| buffer));
+                self.answers.push((reply, outcome.map(|_| buffer)));
+                if self.answers.len() == JOBS_AT_ONCE {
+                    deliver(&mut self.answers);
+                }
             });
+            deliver(&mut self.answers);
             if !(was_full && self.pipeline.has_room()) {
                 self.expire_jobs(cx);
                 return Poll::Pending;
@@ -416,7 +432,7 @@ impl Worker {
             && let Some(job) = self.taken.pop_front()
         {
             let Job { call, bytes, deadline, is_tentative, is_impatient, reply } = job;
-            if reply.is_closed() && matches!(call, Call::Write { .. } | Call::WriteAs { .. }) {
+            if matches!(call, Call::Write { .. } | Call::WriteAs { .. }) && reply.is_closed() {
                 continue;
             }
             let (call, token) = (call.with_bytes(&bytes).0, self.replies.vacant_key() as Token);

@@ -175,6 +175,7 @@ impl Steering {
         self.links().find(|link| link.id() == id)
     }
 
+    #[inline]
     pub fn active(&self) -> Option<&Pair> {
         self.active.as_ref()
     }
