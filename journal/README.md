@@ -109,7 +109,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The baseline](baseline.md), and the earlier figures [on one machine](figures-on-one-machine.md) and [on many](figures-on-many-machines.md), whose raw reports are in [`results/`](results)
 - [Winning back the tail](winning-back-the-tail.md): a shorter walk for the state hash, fewer checkpoints, and why the hash is not sliced
 - [The baseline](baseline.md)
-- [The load generator](load-generator.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
+- [The load generator](load-generator.md), [what a request costs on the client's side](cheaper-clients.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
 - [What makes the tail](the-tail.md)
 - The bottlenecks in turn, [on one machine](one-machine-bottlenecks.md) and [between machines](many-machines.md)
 - [A cheaper replica](a-cheaper-replica.md): reads, replies and memory
