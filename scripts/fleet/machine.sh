@@ -9,8 +9,9 @@
 #   machine.sh floor INDEX NAME SECONDS START ADDRESS...
 #                                             times a bare message round the ring of addresses
 #   machine.sh collect FOLDER                 puts the results there, compressed
+#   machine.sh stop                           kills all that the others have started
 #
-# All but the last return at once, and go on in the background.
+# All but the last two return at once, and go on in the background.
 #
 #   GRIDLOG, GRIDLOG_CONFIG  the program and the cluster's file
 #   HOST                     this machine's name in that file
@@ -49,8 +50,14 @@ collect() {
   tar -cJf "$1/results.tar.xz" -C "$copy" .
 }
 
+stop() { xargs -I GROUP kill -KILL -- -GROUP <"$WORK/groups" 2>/dev/null || true; }
+
 case ${1:-} in
-  watch | serve | load | offer | floor) "$@" &>>"$results/$1.log" </dev/null & ;;
-  collect) "$@" ;;
+  watch | serve | load | offer | floor)
+    set -m
+    "$@" &>>"$results/$1.log" </dev/null &
+    echo $! >>"$WORK/groups"
+    ;;
+  collect | stop) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2 && exit 2 ;;
 esac
