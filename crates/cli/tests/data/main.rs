@@ -1,5 +1,6 @@
 //! The change feed, backups, restores and versions, on clusters of real processes.
 
+mod archive;
 mod backup;
 mod bad_votes;
 mod bucket;

@@ -14,8 +14,9 @@
 //! verifies and replays it, or the `share` of it that one host needs, and `nodes` makes the new data folders. `generations` checks the
 //! new cluster's positions, `placement` deals its shards' partitions, and `format_2` and `release_0_1`
 //! convert earlier formats.
-//! `salvage` takes a backup from replicas whose acceptors are gone.
+//! `salvage` takes a backup from replicas whose acceptors are gone. An [`archive`] is a backup that goes on growing.
 
+pub mod archive;
 mod attempt;
 mod bucket;
 mod format_2;
@@ -182,6 +183,8 @@ pub enum Error {
          another backup, or accept the new state with --ignore-state-hash"
     )]
     UnprovenEffects(ShardId),
+    #[error(transparent)]
+    Archive(#[from] archive::ArchiveError),
     #[error(transparent)]
     Node(#[from] gridlog_node::NodeError),
     #[error(transparent)]

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::place::{Part, checksum};
 use crate::{Error, Place, format_2, release_0_1};
 
-const NAME: &str = "manifest.json";
+pub(crate) const NAME: &str = "manifest.json";
 /// The newest that this release reads. From 4 on, a version is the latest log format that the backup
 /// may hold. Version 3 has the same fields.
 const VERSION: u32 = LogFormat::LATEST.0 as u32;

@@ -58,6 +58,15 @@ pub(crate) struct Part {
     pub checksum: String,
 }
 
+/// An object as a listing shows it.
+#[derive(Clone, Debug)]
+pub(crate) struct Object {
+    pub name: String,
+    pub bytes: u64,
+    /// By the store's clock, since 1970.
+    pub stored_ms: u64,
+}
+
 pub(crate) fn checksum(bytes: &[u8]) -> String {
     format!("{:032x}", xxh3_128(bytes))
 }
@@ -117,6 +126,12 @@ impl Place {
         self.root.clone().place(format!("{}{path}", self.root.name), path)
     }
 
+    /// The place at the path `folder` in this one.
+    pub(crate) fn child(&self, folder: &str) -> Place {
+        let path = Path::from_iter(self.path.parts().chain(folder.split('/').map(Into::into)));
+        self.root.clone().place(self.name_of(folder), path)
+    }
+
     /// Says where this place is, in a way that tells it from its copies, or nothing if it lacks the
     /// object `anchor`. That object must be one that is never written again.
     ///
@@ -155,9 +170,25 @@ impl Place {
 
     /// Leaves out the object that marks the place itself as a folder, which has no name here.
     pub(crate) async fn names(&self) -> Result<Vec<String>, Error> {
-        let names = self.store.list(None).map_ok(|object| object.location.to_string());
-        let names = names.try_filter(|name| future::ready(!name.is_empty()));
-        names.try_collect().await.map_err(|cause| failed(&self.name, cause))
+        Ok(self.objects().await?.into_iter().map(|object| object.name).collect())
+    }
+
+    /// The objects that [`names`](Self::names) lists.
+    pub(crate) async fn objects(&self) -> Result<Vec<Object>, Error> {
+        let objects = self.store.list(None).map_ok(|it| Object {
+            name: it.location.to_string(),
+            bytes: it.size,
+            stored_ms: it.last_modified.timestamp_millis().try_into().unwrap_or_default(),
+        });
+        let objects = objects.try_filter(|it| future::ready(!it.name.is_empty()));
+        objects.try_collect().await.map_err(|cause| failed(&self.name, cause))
+    }
+
+    /// The names of the folders that are directly in this place.
+    pub(crate) async fn folders(&self) -> Result<Vec<String>, Error> {
+        let listed = self.store.list_with_delimiter(None).await;
+        let folders = listed.map_err(|cause| failed(&self.name, cause))?.common_prefixes;
+        Ok(folders.iter().map(Path::to_string).collect())
     }
 
     /// Creates an object, atomically. Returns false if it exists already with other contents.
@@ -226,7 +257,7 @@ impl Place {
         sizes.try_collect().await.map_err(|cause| failed(&self.name, cause))
     }
 
-    fn compare_size(&self, part: &Part, bytes: u64) -> Result<(), Error> {
+    pub(crate) fn compare_size(&self, part: &Part, bytes: u64) -> Result<(), Error> {
         if bytes == part.bytes {
             return Ok(());
         }
@@ -234,10 +265,18 @@ impl Place {
         Err(Error::Damaged { name: self.name_of(&part.name), fault })
     }
 
+    /// Deletes an object, if it is there.
+    pub(crate) async fn delete(&self, object: &str) -> Result<(), Error> {
+        match self.store.delete(&object.into()).await {
+            Err(cause) if !bucket::is_missing_object(&cause) => Err(failed(&self.name, cause)),
+            _ => Ok(()),
+        }
+    }
+
     /// Deletes an object and ignores failure. A leftover object is harmless, and credentials for
     /// backups often lack permission to delete.
     pub(crate) async fn discard(&self, object: &str) {
-        _ = self.store.delete(&object.into()).await;
+        _ = self.delete(object).await;
     }
 }
 

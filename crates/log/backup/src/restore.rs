@@ -24,6 +24,7 @@ use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
+use crate::archive::segment::{Packed, SEGMENT};
 use crate::lazy_sync::{LazyFs, Syncer};
 use crate::manifest::ShardCopy;
 use crate::place::Part;
@@ -70,7 +71,9 @@ pub async fn verify(
     // A backup's journal is all of one layout, but its manifest does not say which.
     let journal: FormatOf = match manifest.is_of_release_0_1() {
         true => |_| release_0_1::JOURNAL,
-        false => format_2::format_of,
+        false => {
+            |bytes| if SEGMENT.is_kind_of(bytes) { SEGMENT } else { format_2::format_of(bytes) }
+        }
     };
     let snapshot: FormatOf = snapshot_format;
     let parts = manifest.shards.iter().flat_map(|shard| {
@@ -219,6 +222,9 @@ impl Replay<'_> {
             let at = source_shard.global();
             let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
             check_whole(place, manifest, owners, copy.shard, at.slot())?;
+            if manifest.timeline().is_some() && at.epoch() != manifest.membership().epoch {
+                return Err(incoherent(place, format!("lacks the record of epoch {}", at.epoch())));
+            }
             // The share was chosen by the manifest's placement, and this one is the log's.
             let is_in_share = |shard: &ShardId| share.iter().any(|copy| copy.shard == *shard);
             if is_partial && !owners_of(owners, |id| recipients.wants(id)).iter().all(is_in_share) {
@@ -333,21 +339,30 @@ async fn load<S: StateMachine, F: Fs>(
     let later = fetch(place, copy.journal.iter().skip(1));
     let mut parts = pin!(stream::iter(first.map(Ok)).chain(later).peekable());
     let (mut stretch, mut stretch_bytes) = (Vec::new(), 0);
+    let mut read_through = source_shard.global().slot();
     let is_other_version = old.machine.version() != S::VERSION;
     let mut check = ReplayCheck::new(copy, is_other_version && !manifest.is_any_state_accepted);
     while let Some((part, bytes)) = parts.try_next().await? {
-        let values = match upgrade {
-            Some(upgrade) => upgrade.journal(&bytes),
-            None => format_2::journal(&bytes),
+        let values = match (upgrade, manifest.timeline()) {
+            (Some(upgrade), _) => upgrade.journal(&bytes),
+            (_, Some(timeline)) if SEGMENT.is_kind_of(&bytes) => {
+                let segment = Packed::decode(&bytes, timeline, copy.shard);
+                segment.and_then(|it| it.values_between(read_through, manifest.slot))
+            }
+            _ => format_2::journal(&bytes),
         };
-        stretch.push(values.map_err(|bad| fault(place, part, bad))?);
-        stretch_bytes += part.bytes;
+        let values = values.map_err(|bad| fault(place, part, bad))?;
+        read_through = read_through.plus(values.len() as u64);
+        progress.inc(part.bytes);
+        // A segment is compressed, so its own size says little of the memory that it takes.
+        stretch_bytes += part.bytes.max(values.iter().map(|it| it.size_bytes() as u64).sum());
+        stretch.push(values);
         if stretch_bytes < REPLAYED_AT_ONCE_BYTES && parts.as_mut().peek().await.is_some() {
             continue;
         }
         check.on_slots(source_shard.global().slot(), stretch.iter().flatten());
         check.on_hashes(&source_shard.replay(std::mem::take(&mut stretch)))?;
-        progress.inc(std::mem::take(&mut stretch_bytes));
+        stretch_bytes = 0;
     }
     check.finish(|| source_shard.digest())?;
     if let Some(upgrade) = upgrade.filter(|_| !manifest.is_ttl_confirmed) {
@@ -388,7 +403,7 @@ fn incoherent(place: &Place, fault: String) -> Error {
     Error::Damaged { name: place.to_string(), fault }
 }
 
-fn fault(place: &Place, part: &Part, bad: BadFrame) -> Error {
+pub(crate) fn fault(place: &Place, part: &Part, bad: BadFrame) -> Error {
     let name = place.name_of(&part.name);
     match bad {
         BadFrame::UnknownVersion { found, known } => Error::UnknownVersion { name, found, known },

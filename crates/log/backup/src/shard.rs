@@ -24,7 +24,7 @@ use crate::{Error, Place, Source};
 
 /// The size at which a file is split into parts, and so about the most that a copier holds in
 /// memory.
-const PART_BYTES: usize = 8 << 20;
+pub(crate) const PART_BYTES: usize = 8 << 20;
 pub(crate) const PAUSE: Duration = Duration::from_millis(50);
 /// A third of the least that a replica's hold lasts. See `timeouts::STATE_TRANSFER_HOLD`.
 const HOLD_RENEWAL: Duration = Duration::from_secs(1);
@@ -261,6 +261,12 @@ impl<'a, S: Source> Copier<'a, S> {
             }
         }
         self.copy
+    }
+
+    /// Deletes every part that it has stored.
+    pub async fn abandon(mut self) {
+        (self.copy.files, self.copy.journal) = Default::default();
+        self.finish().await;
     }
 
     async fn step(&mut self) -> Result<(), Setback> {

@@ -76,6 +76,14 @@ pub(crate) struct Remote<'a> {
     pub last_membership: Option<Arc<Membership>>,
 }
 
+impl<'a> Remote<'a> {
+    /// A cluster that serves, and whose reads are given up after `patience`.
+    pub fn new(cluster: &'a Cluster, patience: Duration) -> Self {
+        let client = cluster.client().with_timeout(patience).into();
+        Remote { cluster, client, last_membership: None }
+    }
+}
+
 impl Source for Remote<'_> {
     type Connection = ReplicaReader;
 

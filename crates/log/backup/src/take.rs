@@ -85,8 +85,7 @@ pub async fn take(
 ) -> Result<Manifest, Error> {
     let cluster = &cluster.clone().with_routes(());
     check_machine(config, cluster).await?;
-    let client = cluster.client().with_timeout(patience).into();
-    let source = Remote { cluster, client, last_membership: None };
+    let source = Remote::new(cluster, patience);
     let began = SystemTime::now();
     // The built-in machines change by the log's format, and never get another version.
     if ![stock::METADATA, stock::KV, stock::STREAM].contains(&config.machine) {
@@ -143,7 +142,10 @@ async fn copy_present(source: &impl Source, plan: Plan<'_>) -> Result<Manifest, 
 }
 
 /// The log that the acceptors vote in. Replicas of an earlier one may still be up.
-async fn running_log(source: &impl Source, membership: &Membership) -> Result<LogId, Error> {
+pub(crate) async fn running_log(
+    source: &impl Source,
+    membership: &Membership,
+) -> Result<LogId, Error> {
     for node in membership.with_role(Role::Acceptor) {
         let acceptor = match source.status(membership, node).await {
             Ok(status) => status.acceptor,

@@ -41,7 +41,7 @@ pub enum Rights {
     /// May read and watch these volumes, or all if that is `None`. It can send no command, and a query
     /// changes no state, so this holds for every state machine.
     ReadOnly(Option<Arc<BTreeSet<String>>>),
-    /// May do what a backup needs, and so can copy every volume.
+    /// May do what a backup or an archive needs, and so can copy every volume.
     Backup,
     /// The key of the node with this name. By itself it may only ask for the membership. While the
     /// node is a member, it has one of the next two instead.
@@ -151,7 +151,7 @@ fn is_for_backups(order: &Admin) -> bool {
         Admin::Status | Admin::BackupPlaces(_) | Admin::BackupFinished(_) => true,
         Admin::AskReplica(question) => match question {
             Question::Checkpoint | Question::Chunk { .. } | Question::Hold { .. } => true,
-            Question::After(_) => true,
+            Question::After(_) | Question::Follow { .. } => true,
             // Each makes the replica write its checkpoint again, so repeating it stops all trimming.
             Question::Spoiled => false,
             // Only a salvage and a replica's peers ask these.

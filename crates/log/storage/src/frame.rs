@@ -156,6 +156,11 @@ impl Format {
         Ok((Salt(u64::from_le_bytes(salt)), rest))
     }
 
+    /// Whether a file is of this kind, in any version.
+    pub fn is_kind_of(self, file: &[u8]) -> bool {
+        matches!(self.split(file), Ok(_) | Err(BadFrame::UnknownVersion { .. }))
+    }
+
     /// Reads and checks a preamble, failing as [`read`] does.
     pub fn read(self, from: &mut impl io::Read) -> io::Result<Salt> {
         let mut bytes = Vec::new();

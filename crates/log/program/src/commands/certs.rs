@@ -45,7 +45,7 @@ enum Order {
         #[arg(default_value = gridlog_cluster::certificates::GATEWAY)]
         name: String,
     },
-    /// For `gridlog backup`, and nothing else. Its holder can copy every volume, and change none
+    /// For `gridlog backup` and `gridlog archive run`, and nothing else. Its holder can copy every volume, and change none
     Backup { name: String },
     /// For a client, which may use only the volumes granted to it
     Client {

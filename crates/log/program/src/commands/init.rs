@@ -7,7 +7,8 @@ use gridlog_cluster::{
 };
 use gridlog_protocol::{Membership, Role};
 
-use super::restore::{Backup, Overrides};
+use super::archive::Moment;
+use super::restore::{Backup, Overrides, Use};
 use crate::common::{block_on, say};
 use crate::machines::Machines;
 use crate::{naming, table};
@@ -19,6 +20,7 @@ use crate::{naming, table};
 /// writes nothing, and lists the machines to buy for three zones.
 #[derive(clap::Args)]
 #[command(mut_group("Overrides", |group| group.requires("restore")))]
+#[command(mut_group("Moment", |group| group.requires("restore")))]
 pub struct Args {
     /// A line for each machine: HOST [ZONE] [ROLE,ROLE...]. Roles keep the host for those alone.
     /// The role `sidecar` marks a frontend's host, which gets a batcher for its own clients
@@ -47,6 +49,8 @@ pub struct Args {
     /// a folder, or s3://BUCKET/PREFIX. It needs --generation
     #[arg(long, value_name = "PLACE", requires = "hosts")]
     restore: Option<String>,
+    #[command(flatten)]
+    moment: Moment,
     #[command(flatten)]
     overrides: Overrides,
     #[command(flatten)]
@@ -84,7 +88,7 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
     match &args.restore {
         None => plan(&args.layout)?.save(&args.output)?,
         Some(place) => block_on(async {
-            let backup = Backup::open(place, machines).await?;
+            let backup = Backup::open(place, &args.moment, Use::Restore, machines).await?;
             // Only the hosts file says where sidecars run.
             let sidecars = args.layout.sidecars;
             let layout = Layout { sidecars, ..backup.layout(&args.layout, &args.overrides)? };

@@ -1,5 +1,6 @@
 //! A module for each command of the log.
 
+mod archive;
 mod audit;
 mod backup;
 mod certs;
@@ -37,6 +38,7 @@ pub enum Command<C: Commands> {
     Verify(verify::Args),
     Audit(audit::Args),
     Backup(backup::Args),
+    Archive(archive::Args),
     Restore(restore::Args),
     Member(member::Args),
     Grid(grid::Args),
@@ -70,6 +72,7 @@ impl<C: Commands> Command<C> {
             Command::Verify(args) => verify::run(args, config),
             Command::Audit(args) => audit::run(args, config),
             Command::Backup(args) => backup::run(args, config, machines),
+            Command::Archive(args) => archive::run(args, config),
             Command::Restore(args) => restore::run(args, config, machines),
             Command::Member(args) => member::run(args, config),
             Command::Grid(args) => grid::run(args, config),

@@ -1,7 +1,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use gridlog_backup::archive::{Timeline, When};
 use gridlog_backup::{
     Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Placeholder, Replayed,
     Reservation, check_made_for, check_noted, latest_known_generation, verify,
@@ -9,6 +10,7 @@ use gridlog_backup::{
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
 
+use super::archive::{self, Moment};
 use super::backup::{progress, scratch_folder, warn_if_uneven};
 use super::host::members_on;
 use crate::common::{ConfigPath, block_on, eprintln, say};
@@ -23,8 +25,9 @@ use crate::{escape, naming};
 /// host reads only the shards that its replicas need, and checks them before anything is written.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("into").required(true))]
+#[command(mut_group("Moment", |group| group.conflicts_with("data")))]
 pub struct Args {
-    /// The backup: a folder, or s3://BUCKET/PREFIX
+    /// The backup or the archive: a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     from: String,
     /// The new cluster's folder, which must be new or empty
@@ -55,6 +58,8 @@ pub struct Args {
     #[arg(long)]
     ignore_state_hash: bool,
     #[command(flatten)]
+    moment: Moment,
+    #[command(flatten)]
     overrides: Overrides,
     #[command(flatten)]
     layout: Layout,
@@ -76,6 +81,13 @@ pub struct Overrides {
     force: bool,
 }
 
+/// What a backup is opened for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Use {
+    Restore,
+    Check,
+}
+
 pub struct Backup {
     place: Place,
     manifest: Manifest,
@@ -86,7 +98,11 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
     // Even the manifest may be slow to come.
     let _placeholder = args.dir.as_deref().map(Placeholder::put_in).transpose()?;
     block_on(async {
-        let mut backup = Backup::open(&args.from, machines).await?;
+        let purpose = if args.check { Use::Check } else { Use::Restore };
+        let mut backup = match &args.data {
+            Some(_) => Backup::open_for_host(&args.from, &config.load()?, machines).await?,
+            None => Backup::open(&args.from, &args.moment, purpose, machines).await?,
+        };
         let manifest = &mut backup.manifest;
         if let Some(seconds) = args.session_ttl {
             manifest.confirm_session_ttl(seconds)?;
@@ -104,9 +120,46 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
 }
 
 impl Backup {
-    pub async fn open(place: &str, machines: &Machines) -> anyhow::Result<Backup> {
-        let place = Place::new(place)?;
-        Ok(Backup { manifest: Manifest::read(&place).await?, place, machines: machines.clone() })
+    /// Opens a plain backup, or else the `moment` of an archive.
+    pub async fn open(
+        place: &str,
+        moment: &Moment,
+        purpose: Use,
+        machines: &Machines,
+    ) -> anyhow::Result<Backup> {
+        let (place, machines) = (Place::new(place)?, machines.clone());
+        let Some(when) = moment.at else {
+            return match Manifest::read(&place).await {
+                Err(Error::NoManifest(_)) if Timeline::names_in(&place).await.is_ok() => bail!(
+                    "{place} is an archive, so give --at to `restore --dir`, `restore --check` or \
+                     `init --restore`"
+                ),
+                manifest => Ok(Backup { manifest: manifest?, place, machines }),
+            };
+        };
+        let timeline = Timeline::choose(&place, moment.timeline.as_deref()).await?;
+        timeline.faults.iter().for_each(|fault| eprintln!("warning: {fault}"));
+        if when == When::Latest && purpose == Use::Restore {
+            timeline.check_ended().await?;
+        }
+        let manifest = timeline.manifest(timeline.slot_at(when).await?).await?;
+        let (slot, time) = (manifest.slot, archive::time(manifest.taken_ms));
+        eprintln!(
+            "Slot {slot} is of {time}. A cluster that is restored from it lacks all later writes."
+        );
+        Ok(Backup { manifest, place, machines })
+    }
+
+    /// Opens what `config` was made for. Its slot is the same on every host, however an archive has grown.
+    async fn open_for_host(
+        place: &str,
+        config: &Config,
+        machines: &Machines,
+    ) -> anyhow::Result<Backup> {
+        let restored = config.restored.as_ref();
+        let timeline = restored.and_then(|it| Timeline::named_by(&it.backup)).map(String::from);
+        let at = restored.filter(|_| timeline.is_some()).map(|it| When::Slot(it.slot));
+        Backup::open(place, &Moment { at, timeline }, Use::Restore, machines).await
     }
 
     /// The layout of the new cluster, which is the original's wherever `flags` leave it open.

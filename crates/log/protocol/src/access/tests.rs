@@ -43,6 +43,7 @@ fn orders_of_a_backup() -> Vec<Admin> {
         Admin::AskReplica(Question::Checkpoint),
         Admin::AskReplica(Question::Chunk { file, offset: 0 }),
         Admin::AskReplica(Question::After(Slot(1))),
+        Admin::AskReplica(Question::Follow { archive: 1, stored: Slot(1), after: None }),
         Admin::AskReplica(Question::Hold { snapshots: true }),
     ]
 }

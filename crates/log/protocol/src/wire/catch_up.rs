@@ -49,6 +49,14 @@ pub enum Question {
     RetainedCheckpoint {
         kept_after: Slot,
     },
+    /// From an archiver: asks the source to keep the journal after `stored`, as it would for an absent
+    /// peer. It takes no hold. Without `after`, the answer is `Held`. With it, the answer is `Slots`,
+    /// `Unable` if the next slot has yet to come, or `Replaced` if it has gone. Since format 6.
+    Follow {
+        archive: u64,
+        stored: Slot,
+        after: Option<Slot>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,7 +76,7 @@ pub enum Answer {
         floors: BTreeMap<PartitionId, Slot>,
     },
     Chunk(Bytes),
-    /// A newer checkpoint has replaced the requested file.
+    /// A newer checkpoint has replaced the requested file or slot.
     Replaced,
     /// This replica cannot help, so another should be asked.
     Unable,

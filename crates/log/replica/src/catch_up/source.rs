@@ -3,7 +3,7 @@
 //! Each question renews a *hold*, which keeps the files being read from being replaced or deleted
 //! for a limited time. An operator asks one question at a time, so its hold also lasts while the answer
 //! waits for the disk or is on its way. Peers also report how far their disks reach, and the journal is kept from
-//! there in case one goes away.
+//! there in case one goes away. An archiver reports how far it has stored in the same way, and takes no hold.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -25,6 +25,8 @@ const MAX_UNANSWERED: usize = 64;
 const MAX_READING: usize = 16;
 /// A salvage uses one connection at a time to each replica, and older ones are forgotten.
 const MAX_SALVAGERS: usize = 16;
+/// The journal is kept for this many archives, and the one that was heard from least recently is forgotten.
+const MAX_ARCHIVES: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct CatchUpSource {
@@ -42,6 +44,8 @@ pub(crate) struct CatchUpSource {
     /// What each peer last said was durable, if it has since this process started. An absent peer's
     /// entry stays until it is removed from the membership.
     peers_durable: BTreeMap<NodeId, Option<Slot>>,
+    /// How far each archive has been stored, most recently heard from first.
+    archives: VecDeque<(u64, Slot)>,
 }
 
 impl CatchUpSource {
@@ -105,6 +109,9 @@ impl CatchUpSource {
             return cx
                 .answer(from.0, &Response::ReplicaAnswer { tag: from.1, answer: Answer::Unable });
         };
+        if let Question::Follow { archive, stored, .. } = question {
+            self.on_archived(archive, stored, cx);
+        }
         let ticket = cx.ticket();
         self.orders.insert(ticket, (from, hold_for(&question)));
         self.on_question(cx.me, ticket, question, cx);
@@ -136,6 +143,16 @@ impl CatchUpSource {
         }
     }
 
+    fn on_archived(&mut self, archive: u64, stored: Slot, cx: &mut JobContext) {
+        let is_news = !self.archives.contains(&(archive, stored));
+        self.archives.retain(|&(other, _)| other != archive);
+        self.archives.truncate(MAX_ARCHIVES - 1);
+        self.archives.push_front((archive, stored));
+        if is_news {
+            self.tell_disk_of_peers(cx);
+        }
+    }
+
     pub fn on_membership(&mut self, cx: &mut JobContext) {
         let before = self.peers_durable.len();
         self.peers_durable.retain(|peer, _| cx.membership.nodes.contains_key(peer));
@@ -145,7 +162,10 @@ impl CatchUpSource {
     }
 
     fn tell_disk_of_peers(&self, cx: &mut JobContext) {
-        cx.assign(Job::KeepJournalAfter(self.peers_durable.values().copied().collect()));
+        let archives = self.archives.iter().map(|&(_, stored)| Some(stored));
+        cx.assign(Job::KeepJournalAfter(
+            self.peers_durable.values().copied().chain(archives).collect(),
+        ));
     }
 
     pub fn hold(&mut self, what: Hold, cx: &mut JobContext) {
@@ -153,6 +173,9 @@ impl CatchUpSource {
     }
 
     fn hold_longer(&mut self, what: Hold, extra: Duration, cx: &mut JobContext) {
+        if what == Hold::Nothing {
+            return;
+        }
         let before = self.held();
         let until = Some(cx.now + STATE_TRANSFER_HOLD.lifetime(cx.settings.patience) + extra);
         self.journal_until = self.journal_until.max(until);
@@ -164,8 +187,9 @@ impl CatchUpSource {
 
     pub fn poll(&mut self, cx: &mut JobContext) {
         let before = self.held();
+        let is_answering = self.orders.values().any(|&(_, what)| what != Hold::Nothing);
         for until in [&mut self.journal_until, &mut self.snapshots_until] {
-            until.take_if(|until| self.orders.is_empty() && cx.due(*until));
+            until.take_if(|until| !is_answering && cx.due(*until));
         }
         self.tell_disk(before, cx);
     }
@@ -191,6 +215,7 @@ fn hold_for(question: &Question) -> Hold {
         | Question::RetainedCheckpoint { .. }
         | Question::Chunk { .. }
         | Question::Hold { snapshots: true } => Hold::Everything,
+        Question::Follow { .. } => Hold::Nothing,
         _ => Hold::Journal,
     }
 }

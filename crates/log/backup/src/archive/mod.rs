@@ -1,0 +1,61 @@
+//! An archive of the log, from which a cluster can be restored at any slot.
+//!
+//! ```text
+//!  PLACE/CLUSTER-LOG/            one timeline, since a restored cluster uses slot numbers again
+//!    journal/SHARD/FIRST-LAST-…  a compressed segment of one shard's journal
+//!    bases/ID/manifest.json      a backup of one shard, whose parts are in parts/ID/
+//!    epochs/ID/manifest.json     a backup of no shard, which records one membership
+//! ```
+//!
+//! Objects are only added, under names that nobody else chooses, and each after all that it depends
+//! on. So whatever crashes, second archivers and pruners do, a reader sees some subset of true objects.
+//! `plan` decides which slots such a subset can restore, and `timeline` reads one from the store.
+//! `archiver` writes the objects, with a `follower` for each shard's journal. `moment` finds the slot of a time.
+
+mod archiver;
+mod follower;
+mod moment;
+mod plan;
+pub(crate) mod segment;
+mod timeline;
+
+pub use archiver::{Event, run};
+use gridlog_protocol::{ShardId, Slot};
+pub use moment::When;
+pub use timeline::{Pruned, Timeline, Window};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("{0} holds no archive; give the place that `gridlog archive run --to` was given")]
+    Absent(String),
+    #[error(
+        "{place} has several timelines, and the newest may be that of an abandoned site. See \
+         `gridlog archive status`, and give one of these as --timeline: {names}"
+    )]
+    WhichTimeline { place: String, names: String },
+    #[error("{place} has no timeline {name}; see `gridlog archive status`")]
+    NoTimeline { place: String, name: String },
+    #[error("the archive cannot restore slot {0}; `gridlog archive status` shows what it can")]
+    SlotOutside(Slot),
+    #[error(
+        "the archive cannot restore that time, which is in a gap or beyond an end; \
+         `gridlog archive status` shows what it can"
+    )]
+    TimeOutside,
+    #[error("the archive cannot restore any slot yet; see `gridlog archive status`")]
+    NoWindow,
+    #[error(
+        "the leaders' clocks passed that time more than once, first after slot {0}; give the moment \
+         as slot:N"
+    )]
+    AmbiguousTime(Slot),
+    #[error(
+        "the archive is still growing, so the old cluster still serves, and its later writes would be \
+         lost. Stop it first. For a rehearsal, give --at slot:{0}"
+    )]
+    StillGrowing(Slot),
+    #[error("an archive needs log format 6; upgrade every node, and run `gridlog upgrade finish`")]
+    OldFormat,
+    #[error("there is no shard {0}; see `gridlog shard list`")]
+    NoShard(ShardId),
+}
