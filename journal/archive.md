@@ -39,9 +39,6 @@ The first version asked for each part's size by itself, and failed against a tes
 
 ## The archive
 
-`archive run`, `status`, `prune` and `--at` are written, in the commit `fb3ee98a`, which is in the history but whose changes are not in the tree. `git cherry-pick` brings them in.
-It has had no independent review, which is why it was left out. It adds the question `Follow` to format 6, and so must be merged before that format is released, or move behind the next.
-
 **A base is a backup of one shard.** The design had a base of checkpoint files alone, with rules for a file that is later than the slot and for partitions that it had not saved. The existing copier already
 keeps both rules, by copying the journal up to a slot that it may raise. So a base is an ordinary manifest with one shard, and `plan` only asks how far it reaches. The price is that a base repeats, uncompressed, the journal
 since its replica's checkpoint. A record of a membership is a manifest with no shard, so both have the manifest's version and checksum.
@@ -54,24 +51,26 @@ since its replica's checkpoint. A record of a membership is a manifest with no s
 
 **A state hash is used only if no move was under way since the base.** A replica's hash covers the partitions that it follows, which a replay lacks.
 
-## What remains
+### What an independent review found
 
-None of the aims has been measured: the loss when everything is killed, the cost of archiving, a store that is down for 60 s, and the time and bytes of a restore.
-The archiver follows all shards on one thread, with one upload at a time for each. It lists the whole timeline at its start, and `status` does so on every call.
+The first version (`fb3ee98a`) gave no wrong state, by reading or in the simulator. It had these faults.
 
-Before it is merged:
+| Fault | Mend |
+| --- | --- |
+| `status` took the greatest time of any segment for the newest moment. One leader with its clock ahead made a dead archiver look well until that time came | It takes the time of the last segment, and at most the time at which the store got it |
+| `status` took the newest moment of all timelines, so a rehearsal's archiver hid that the real one had died | `--max-lag` and `--metrics` go by one timeline, and demand a choice |
+| A store that refused at once was tried again every 250 ms, and each attempt at a base holds the replica's files for 3 s. So that replica made no checkpoint until its disk filled up | A failed attempt is followed by a rest of two holds |
+| A base from a replica that was later found to have diverged stayed the newest for up to a day, and every restore of it failed its hash | A divergence is a reason for a new base |
+| No state hash was compared after any move, until the shard's next base | Only a hash from while that shard followed partitions is skipped |
+| `status`, each host's restore and the archiver's start listed everything. Two days of 16 shards are 2.8 million segments, or 2,800 requests in a row | A segment's name begins with its last slot, and a base's has its slot. So a reader lists from one base on, and falls back to the whole if that has no plan |
 
-1. Have the archive's commit reviewed, above all `plan.rs`, `moment.rs`, `prune`, and the stored layout, which later releases must read.
-   With a journal floor of 64 KiB, one run showed a gap in a shard's journal although an archiver was following it, in the test that kills a replica and moves a volume. The replica's bound of four times its state would explain that, but
-   it was not confirmed. That test now has the default floor.
-2. Run the archiver in the simulator, and compare restores at random slots with the oracle. `Archiver` takes any `Source`, but `run` makes a `Remote`, and `new_plan` and `now_ms` use the real clock and randomness.
-   `link_records` uses tokio's timers. Plant each naive rule as a bug: the tests of `plan` and `moment` should catch theirs already.
-3. Add a replica's test that `Follow` takes no hold, and keeps the journal through checkpoints. Add fault cases for a shard that is added, drained or removed, a cancelled move, a replaced or diverged replica,
-   a log that begins again, a pruner that is killed, and a full store. Add a case in which nodes, sidecars and gateways of release 0.3.0 refuse the new keys, which one trial by hand showed of its nodes.
-4. Add metrics and an alert for an archive that is late. `archive status` has the figure, and could print it for a text-file collector.
-5. Test `prune` and a long listing against a real S3 server that the tests install. They use `s3s-fs` inside the test's process, with deletes forbidden.
+**The gap with a floor of 64 KiB** was the replica's bound. It keeps four times the larger of its snapshots and its floor, here 256 KiB. That counts padding, and every save is padded to a page of 4 KiB.
+The archiver reports what it has *stored*, which is a second or two behind, and one import in that test wrote more than the bound. Once the next slot has gone, a replica keeps nothing for that reader.
+A test of the replica now shows both halves. With the default floor the bound is 2 GiB, or 34 s of one shard that takes 300,000 writes a second. We left it, since an operator who lowers the floor asks for small journals.
 
-After it:
+**The simulator** runs two archivers and a pruner on one store, which fails each at a random request. The first write that fails takes effect. It copies the store at random moments, and restores a slot of a window
+against the oracle, with a bias to the ends. It has a world of its own, so that no existing seed changes. It does not cover a log that begins again, a change of format or `--at` with a time.
 
-1. Begin docs/backup.md with three runbooks, each followed by a test: the site is gone (with how tenants keep their keys), a tenant wants yesterday, and an auditor wants a listing.
-2. Build `export --from`, `rollback`, the floor on the age of dead files, and `revive`. [The model of a rollback](prototypes/rollback_model.py) has their rules. `Timeline::manifest` and `Manifest::share` give the shards to replay.
+**MinIO** is the real server, from conda-forge. Debian has only Ceph's gateway, which needs a whole Ceph cluster.
+
+Still open: a base from a replica whose divergence nobody has found yet is believed, if the restored slot is so near that no agreed hash lies between them.

@@ -220,6 +220,26 @@ tests:
           - exp_labels: {job: bad, severity: warning}
             exp_annotations: {summary: "No backup has finished for over a day."}
 
+  - name: ArchiveLate fires when the newest moment stays where it is
+    interval: 30s
+    input_series:
+      - {series: 'gridlog_archive_newest_seconds{job="bad"}', values: 0+30x10 300x10}
+      - {series: 'gridlog_archive_newest_seconds{job="good"}', values: -40+30x21}
+      - {series: 'gridlog_archive_damaged_objects{job="bad"}', values: 1x21}
+      - {series: 'gridlog_archive_damaged_objects{job="good"}', values: 0x21}
+    alert_rule_test:
+      - {alertname: GridlogArchiveLate, eval_time: 6m}
+      - alertname: GridlogArchiveLate
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: bad, severity: critical}
+            exp_annotations: {summary: "The archive lacks over 90 s of writes, which would be lost with the site."}
+      - alertname: GridlogArchiveDamaged
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: bad, severity: warning}
+            exp_annotations: {summary: "A recent base of the archive is damaged or incomplete."}
+
   - name: Certificates of gateways, and of clients that have shown no renewed one anywhere
     interval: 1m
     input_series:

@@ -98,6 +98,21 @@ groups:
         annotations:
           summary: "No backup has finished for over a day."
 
+      # These two come from `gridlog archive status --metrics`, which reads only the store.
+      - alert: GridlogArchiveLate
+        expr: time() - gridlog_archive_newest_seconds > 90
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive lacks over 90 s of writes, which would be lost with the site."
+
+      - alert: GridlogArchiveDamaged
+        expr: gridlog_archive_damaged_objects > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A recent base of the archive is damaged or incomplete."
+
       # A gateway has no `node` label. The certificates of nodes are among the troubles above.
       - alert: GridlogGatewayCertificateExpiring
         expr: >-

@@ -101,7 +101,8 @@ def check(tree, crate, options):
     finite = simulate(tree, options.service_seeds, options, "--service", "--collapse")
     lasting = simulate(tree, options.lasting_seeds, options, "--lasting")
     reverts = simulate(tree, options.revert_seeds, options, "--reverts")
-    return tests, ordinary, splitting, finite, lasting, reverts
+    archives = simulate(tree, options.archive_seeds, options, "--archive")
+    return tests, ordinary, splitting, finite, lasting, reverts, archives
 
 
 def simulate(tree, seeds, options, *flags):
@@ -143,7 +144,7 @@ def scratch_copy(number, options):
     for name in ["Cargo.toml", "Cargo.lock"]:
         shutil.copy(ROOT / name, tree)
     for crate in ["protocol", "execution"]:
-        if check(tree, crate, options) != ([], 0, 0, 0, 0):
+        if any(check(tree, crate, options)):
             sys.exit("the checks fail with no bug planted")
     return tree
 
@@ -158,6 +159,7 @@ def main():
     parser.add_argument("--service-seeds", type=int, default=200, help="seeds of finite capacity")
     parser.add_argument("--lasting-seeds", type=int, default=96, help="seeds with lasting faults")
     parser.add_argument("--revert-seeds", type=int, default=120, help="seeds with a revert")
+    parser.add_argument("--archive-seeds", type=int, default=200, help="seeds with an archive")
     parser.add_argument("--dry-run", action="store_true", help="only see that each can be planted")
     options = parser.parse_args()
     os.environ["CARGO_BUILD_JOBS"] = str(options.threads)
@@ -177,12 +179,13 @@ def main():
         for name, outcome in trials.items():
             print(f"{name}: {mutants[name]['bug']}")
             try:
-                tests, seeds, tree_seeds, collapses, lasting, reverts = outcome.result()
+                tests, seeds, tree_seeds, collapses, lasting, reverts, archives = outcome.result()
                 print(f"    simulator: {seeds} of {options.seeds} seeds fail")
                 print(f"    with a tree: {tree_seeds} of {options.tree_seeds} seeds fail")
                 print(f"    with finite capacity: {collapses} of {options.service_seeds} collapse")
                 print(f"    with lasting faults: {lasting} of {options.lasting_seeds} seeds fail")
                 print(f"    with a reverted machine: {reverts} of {options.revert_seeds} seeds fail")
+                print(f"    with an archive: {archives} of {options.archive_seeds} seeds fail")
                 print("".join(f"    {test}\n" for test in tests), end="", flush=True)
                 escaped += [] if any(outcome.result()) else [name]
             except Broken as why:

@@ -197,6 +197,8 @@ async fn hosts_restore_the_slot_that_init_chose_and_a_restored_cluster_has_its_o
     let timelines = || String::from_utf8(status().output().unwrap().stdout).unwrap();
     eventually("a second timeline", || timelines().matches("timeline").count() == 2).await;
     old.refuses("restore --from vault --check --at latest", "--timeline");
+    // The rehearsal's archiver must not make the original's look well.
+    old.refuses("archive status vault --max-lag 1h", "--timeline");
     let host = "restore --from vault --config new.toml --host 127.0.0.1 --data disks --unrecorded";
     assert!(old.run(host).contains(&format!("restored slot {slot} ")));
 }

@@ -103,6 +103,11 @@ async fn every_metric_that_the_alerts_and_the_dashboard_use_exists() {
         pages += &get(&site.member(0), "/cluster/metrics").1;
         pages.contains(r#"gridlog_trouble{kind="node_down",severity="warning",subject="node-1","#)
     });
+    // These come from `archive status`, which writes them even if it finds no archive.
+    let folder = tempfile::tempdir().unwrap();
+    let mut status = site.command("archive status vault --metrics archive.prom");
+    assert!(!status.current_dir(&folder).output().unwrap().status.success());
+    pages += &std::fs::read_to_string(folder.path().join("archive.prom")).unwrap();
     let served: BTreeSet<_> =
         pages.lines().filter_map(|line| line.split(['{', ' ']).next()).collect();
     for text in [

@@ -8,13 +8,13 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{fmt, io};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, future};
+use futures_util::{Stream, StreamExt, TryStreamExt, future};
 use gridlog_storage::RealFs;
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -104,8 +104,12 @@ impl Place {
 
     /// An in-memory place, which lasts until its last clone is dropped.
     pub fn in_memory() -> Place {
-        let (store, medium) = (Arc::new(InMemory::new()), Medium::Bucket(String::new()));
-        let root = Root { name: "memory/".into(), store, medium };
+        Place::over(Arc::new(InMemory::new()))
+    }
+
+    /// The whole of a store that stands in for a bucket.
+    pub fn over(store: Arc<dyn ObjectStore>) -> Place {
+        let root = Root { name: "memory/".into(), store, medium: Medium::Bucket(String::new()) };
         root.place("memory".into(), Path::default())
     }
 
@@ -114,8 +118,7 @@ impl Place {
     pub(crate) fn in_slow_memory(wait_put_per_call: std::time::Duration) -> Place {
         use object_store::throttle::{ThrottleConfig, ThrottledStore};
         let slow = ThrottleConfig { wait_put_per_call, ..ThrottleConfig::default() };
-        let store = Arc::new(ThrottledStore::new(InMemory::new(), slow));
-        Root { store, ..Place::in_memory().root }.place("memory".into(), Path::default())
+        Place::over(Arc::new(ThrottledStore::new(InMemory::new(), slow)))
     }
 
     /// The place called `name` in this one's parent, or in this one if it has no parent.
@@ -175,7 +178,19 @@ impl Place {
 
     /// The objects that [`names`](Self::names) lists.
     pub(crate) async fn objects(&self) -> Result<Vec<Object>, Error> {
-        let objects = self.store.list(None).map_ok(|it| Object {
+        self.collect(self.store.list(None)).await
+    }
+
+    /// The objects whose names sort after `name`. A bucket does not have to list the earlier ones.
+    pub(crate) async fn objects_after(&self, name: &str) -> Result<Vec<Object>, Error> {
+        self.collect(self.store.list_with_offset(None, &name.into())).await
+    }
+
+    async fn collect(
+        &self,
+        listing: impl Stream<Item = object_store::Result<ObjectMeta>>,
+    ) -> Result<Vec<Object>, Error> {
+        let objects = listing.map_ok(|it| Object {
             name: it.location.to_string(),
             bytes: it.size,
             stored_ms: it.last_modified.timestamp_millis().try_into().unwrap_or_default(),

@@ -102,6 +102,10 @@ fn snapshot_format(bytes: &[u8]) -> Format {
 /// Names the first part that is missing or has the wrong size. It reads only those that a listing
 /// does not vouch for, which is all of them if the credentials may not list.
 pub(crate) async fn find_parts(place: &Place, manifest: &Manifest) -> Result<(), Error> {
+    // An archive's manifest was made from a listing, and its place may have millions of other objects.
+    if manifest.timeline().is_some() {
+        return Ok(());
+    }
     let sizes = place.sizes().await.unwrap_or_default();
     let parts = manifest.shards.iter().flat_map(ShardCopy::parts);
     let doubted = parts.filter(|part| sizes.get(&part.name) != Some(&part.bytes));

@@ -65,6 +65,11 @@ pub trait Source {
     fn register(&self, _: &Place, _: &Manifest) -> impl Future<Output = BTreeSet<String>> {
         async { BTreeSet::new() }
     }
+
+    /// See [`link_records`](crate::link_records).
+    fn link_records(&self, _: &Place, _: &Manifest) -> impl Future<Output = Result<(), Error>> {
+        async { Ok(()) }
+    }
 }
 
 /// A cluster that is reached over the network.
@@ -138,5 +143,9 @@ impl Source for Remote<'_> {
 
     async fn register(&self, place: &Place, manifest: &Manifest) -> BTreeSet<String> {
         generations::register(self.cluster, place, manifest).await
+    }
+
+    async fn link_records(&self, place: &Place, manifest: &Manifest) -> Result<(), Error> {
+        generations::link_records(place, manifest).await
     }
 }

@@ -61,6 +61,7 @@ pub use large::simulate_large;
 pub use lasting::{simulate_large_lasting, simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
 pub use rolling::simulate_rolling_upgrade;
+pub use scripts::simulate_archive;
 pub use service::{
     Conditions, Growth, Size, Summary, measure_growth, measure_heaps, simulate_absent_replica,
     simulate_catching_up, simulate_collapse, simulate_drill, simulate_service, simulate_starvation,

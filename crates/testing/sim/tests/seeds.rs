@@ -92,6 +92,24 @@ fn the_ways_of_a_large_cluster_keep_every_promise() {
 }
 
 #[test]
+fn any_slot_of_an_archive_restores_to_the_state_that_the_cluster_had() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(gridlog_sim::simulate_archive, 0..100, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    for what in [
+        "archive_gaps",
+        "archive_objects_pruned",
+        "archive_store_failures",
+        "archivers_killed",
+        "archives_restored_in_a_move",
+        "archives_with_gaps",
+        "pruners_killed",
+    ] {
+        assert!(campaign.reach[what].seeds > 0, "{what}: {campaign}");
+    }
+}
+
+#[test]
 fn an_upgrade_in_the_middle_of_a_storm_keeps_every_promise() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let campaign = run_seeds(simulate_upgrade, 0..200, threads, |_| {});

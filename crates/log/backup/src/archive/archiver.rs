@@ -13,25 +13,53 @@ use futures_util::future::{Either, select, try_join};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use gridlog_cluster::Config;
 use gridlog_log_client::{ClusterWith, Reader, Routes, admin};
+use gridlog_protocol::timeouts::STATE_TRANSFER_HOLD;
 use gridlog_protocol::{Epoch, LogFormat, LogId, Membership, ShardId, Slot};
 use indicatif::ProgressBar;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::follower::Follower;
 use super::plan::Objects;
-use super::{ArchiveError, Timeline, timeline};
+use super::{ArchiveError, Extent, Timeline, timeline};
 use crate::shard::Copier;
 use crate::source::Remote;
 use crate::take::{check_machine, running_log};
-use crate::{Error, Manifest, Place, Plan, Source, link_records};
+use crate::{Error, Manifest, Place, Plan, Source};
 
 /// The first format in which every replica can decode a follower's question.
 pub(super) const FIRST_FORMAT: LogFormat = LogFormat::V6;
-/// How often a segment is stored, and how soon anything that has failed is tried again.
-pub(super) const ROUND: Duration = Duration::from_secs(1);
 const BASE_LIFETIME_MS: u64 = 24 * 3_600_000;
-/// How much journal a shard with next to no state stores between bases.
-const LEAST_JOURNAL_BYTES: u64 = 64 << 20;
+
+/// What to archive, and where.
+#[derive(Clone, Copy)]
+pub struct Task<'a> {
+    pub config: &'a Config,
+    pub place: &'a Place,
+    /// Every shard, if this is empty.
+    pub shards: &'a [ShardId],
+    /// How long the copy of a base may make no progress.
+    pub patience: Duration,
+    pub pace: Pace,
+    pub report: &'a dyn Fn(Event<'_>),
+    /// The IDs of its objects follow from this, so it must be random.
+    pub seed: u64,
+    pub began: SystemTime,
+}
+
+/// The simulator's clusters live for seconds and hold kilobytes, so it has a quicker pace than the default.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// How often a segment is stored, and how soon a request that has failed is made again.
+    pub round: Duration,
+    /// How much journal a shard with next to no state stores between bases.
+    pub least_journal_bytes: u64,
+}
+
+impl Default for Pace {
+    fn default() -> Pace {
+        Pace { round: Duration::from_secs(1), least_journal_bytes: 64 << 20 }
+    }
+}
 
 /// What an archiver tells its operator.
 #[derive(Debug)]
@@ -52,34 +80,32 @@ pub enum Event<'a> {
 /// What the followers of one timeline share.
 pub(super) struct Archiver<'a, S> {
     pub source: &'a S,
-    pub place: &'a Place,
-    pub patience: Duration,
-    pub report: &'a dyn Fn(Event<'_>),
+    pub task: Task<'a>,
     pub log: LogId,
     pub timeline: String,
     /// Stands for the place, so that replicas keep one position for it however often an archiver restarts.
     pub id: u64,
     /// What was in the store at the start, and what has been added. Each base displaces its shard's earlier objects.
     pub objects: RefCell<Objects>,
-    config: &'a Config,
     membership: RefCell<Arc<Membership>>,
     /// The epochs whose records this archiver has stored.
     recorded: RefCell<BTreeSet<Epoch>>,
+    /// The source's time at [`Task::began`].
+    began: Instant,
+    last_id: &'a Cell<u64>,
 }
 
-/// Archives these shards, or all if none is given. Once it has begun, it outlasts any failure of the
-/// cluster or the store. `patience` is how long the copy of a base may make no progress.
-pub async fn run(
-    config: &Config,
-    cluster: &ClusterWith<impl Routes>,
-    place: &Place,
-    shards: &[ShardId],
-    patience: Duration,
-    report: &dyn Fn(Event<'_>),
-) -> Result<Infallible, Error> {
+/// Archives until it is dropped. Once it has begun a timeline, it outlasts any failure of the cluster or the store.
+pub async fn run(cluster: &ClusterWith<impl Routes>, task: Task<'_>) -> Result<Infallible, Error> {
     let cluster = &cluster.clone().with_routes(());
-    check_machine(config, cluster).await?;
-    let source = &Remote::new(cluster, patience);
+    check_machine(task.config, cluster).await?;
+    run_from(&Remote::new(cluster, task.patience), task).await
+}
+
+/// As [`run`], but with no network, clock or randomness of its own.
+pub async fn run_from(source: &impl Source, task: Task<'_>) -> Result<Infallible, Error> {
+    let Task { config, place, shards, report, .. } = task;
+    let (began, last_id) = (source.reader().now(), &Cell::new(task.seed));
     loop {
         let membership = source.membership().await?;
         admin::check_format(membership.format)?;
@@ -92,17 +118,16 @@ pub async fn run(
         let log = running_log(source, &membership).await?;
         let timeline = timeline::name_of(config.cluster, log);
         let archiver = Archiver {
-            objects: Timeline::read(place, &timeline).await?.objects.into(),
+            objects: Timeline::read(place, &timeline, Extent::Newest).await?.objects.into(),
             id: xxh3_64(place.to_string().as_bytes()),
             membership: membership.into(),
             recorded: RefCell::default(),
             source,
-            place,
-            patience,
-            report,
+            task,
             log,
             timeline,
-            config,
+            began,
+            last_id,
         };
         // A place that cannot be written is a mistake at the start, and an outage only later.
         let (folder, manifest) = archiver.record_of(&archiver.membership());
@@ -141,11 +166,11 @@ impl<S: Source> Archiver<'_, S> {
 
     /// Waits a round, and takes up any later membership. Says whether the cluster may still be in this log.
     async fn look_again(&self) -> Result<bool, Error> {
-        self.source.reader().sleep(ROUND).await;
+        self.source.reader().sleep(self.task.pace.round).await;
         let latest = match self.source.membership().await {
             Ok(latest) => latest,
             Err(error) => {
-                (self.report)(Event::Trouble(&error.into()));
+                (self.task.report)(Event::Trouble(&error.into()));
                 return Ok(true);
             }
         };
@@ -175,10 +200,10 @@ impl<S: Source> Archiver<'_, S> {
     ) -> Result<T, Error> {
         loop {
             match request().await {
-                Err(error @ Error::Store { .. }) => (self.report)(Event::Trouble(&error)),
+                Err(error @ Error::Store { .. }) => (self.task.report)(Event::Trouble(&error)),
                 outcome => return outcome,
             }
-            self.source.reader().sleep(ROUND).await;
+            self.source.reader().sleep(self.task.pace.round).await;
         }
     }
 
@@ -200,35 +225,52 @@ impl<S: Source> Archiver<'_, S> {
     }
 
     fn new_plan<'a>(&'a self, progress: &'a ProgressBar) -> Plan<'a> {
-        let &Archiver { config, place, patience, .. } = self;
-        Plan { id: rand::random(), began: SystemTime::now(), config, place, patience, progress }
+        let Task { config, place, patience, .. } = self.task;
+        self.last_id.update(|id| xxh3_64(&id.to_le_bytes()));
+        Plan { id: self.last_id.get(), began: self.now(), config, place, patience, progress }
+    }
+
+    fn now(&self) -> SystemTime {
+        self.task.began + (self.source.reader().now() - self.began)
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
     }
 
     async fn add(&self, folder: &str, manifest: &Manifest) -> Result<(), Error> {
-        self.place.make_folder(folder)?;
-        manifest.write(&self.place.child(folder)).await?;
-        self.objects.borrow_mut().add(folder, manifest, now_ms());
+        self.task.place.make_folder(folder)?;
+        manifest.write(&self.task.place.child(folder)).await?;
+        self.objects.borrow_mut().add(folder, manifest, self.now_ms());
         Ok(())
     }
 
     /// A base postpones its replica's checkpoints, so at most half of the time goes to copying.
     async fn take_bases(&self, follower: &Follower<'_, S>) -> Result<Infallible, Error> {
         let (clock, shard) = (self.source.reader(), follower.shard);
-        let mut format = self.membership().format;
+        let (mut format, mut doubts) = (self.membership().format, 0);
         loop {
-            let (began, membership): (Instant, _) = (clock.now(), self.membership());
+            clock.sleep(self.task.pace.round / 4).await;
+            let (began, membership) = (clock.now(), self.membership());
             let is_owner = membership.placement.map.shards().any(|it| it == shard);
-            if let Some(stored) = follower.stored.get().filter(|_| is_owner)
-                && (membership.format != format || self.needs_base(shard, stored))
-            {
-                match self.take_base(shard, stored, &membership).await {
-                    Ok(()) => format = membership.format,
-                    // The next attempt has the new membership.
-                    Err(Error::Moving) => {}
-                    Err(error) => (self.report)(Event::Trouble(&error)),
+            let Some(stored) = follower.stored.get().filter(|_| is_owner) else { continue };
+            // The last base may have been copied from a replica that has since been found to be wrong.
+            let reasons = (membership.format, follower.divergences.get());
+            if reasons == (format, doubts) && !self.needs_base(shard, stored) {
+                continue;
+            }
+            let mut rest = Duration::ZERO;
+            match self.take_base(shard, stored, &membership).await {
+                Ok(()) => (format, doubts) = reasons,
+                // The next attempt has the new membership.
+                Err(Error::Moving) => {}
+                Err(error) => {
+                    (self.task.report)(Event::Trouble(&error));
+                    // The hold outlasts the attempt. A store that refuses at once would renew it for ever.
+                    rest = 2 * STATE_TRANSFER_HOLD.lifetime(self.task.config.settings().patience);
                 }
             }
-            clock.sleep((ROUND / 4).max(clock.now() - began)).await;
+            clock.sleep(rest + (clock.now() - began)).await;
         }
     }
 
@@ -237,8 +279,9 @@ impl<S: Source> Archiver<'_, S> {
         let newest = objects.bases.iter().filter(|it| it.shard == shard).max_by_key(|it| it.slot);
         let Some(base) = newest.filter(|base| objects.reach(base) >= stored) else { return true };
         let journal = objects.segments_of(shard).filter(|it| it.last > base.slot);
-        journal.map(|it| it.bytes).sum::<u64>() > LEAST_JOURNAL_BYTES.max(2 * base.bytes)
-            || now_ms().saturating_sub(base.stored_ms) > BASE_LIFETIME_MS
+        journal.map(|it| it.bytes).sum::<u64>()
+            > self.task.pace.least_journal_bytes.max(2 * base.bytes)
+            || self.now_ms().saturating_sub(base.stored_ms) > BASE_LIFETIME_MS
     }
 
     /// Backs up one shard, at `stored` or later, so that the follower's segments lead on from the base.
@@ -252,8 +295,8 @@ impl<S: Source> Archiver<'_, S> {
         let plan = self.new_plan(&progress);
         let goal = Cell::new(stored.max(membership.since).max(Slot(1)));
         let mut shared = plan.shared(self.source, self.log, membership, &goal);
-        let folder = format!("{timeline}/bases/{shard}-{}", shared.id);
-        shared.id = format!("{timeline}/parts/{}", shared.id);
+        let id = std::mem::take(&mut shared.id);
+        shared.id = format!("{timeline}/parts/{id}");
         let mut copier = Copier::new(shard, &shared);
         let reached = copier.reach_goal().await;
         let slot = goal.get();
@@ -261,19 +304,20 @@ impl<S: Source> Archiver<'_, S> {
             copier.abandon().await;
             return reached.and(Err(Error::Moving));
         }
+        let folder = format!("{timeline}/bases/{}", timeline::name_of_base(shard, slot, &id));
         let mut copy = copier.finish().await;
         copy.state_hash = None;
         let mut manifest =
             Manifest { id: timeline.clone(), ..plan.manifest(slot, vec![copy], membership) };
-        manifest.places = self.source.register(self.place, &manifest).await;
+        manifest.places = self.source.register(self.task.place, &manifest).await;
         self.persist(async || self.add(&folder, &manifest).await).await?;
-        if let Err(error) = link_records(self.place, &manifest).await {
-            (self.report)(Event::Trouble(&error));
+        if let Err(error) = self.source.link_records(self.task.place, &manifest).await {
+            (self.task.report)(Event::Trouble(&error));
         }
         let Objects { bases, segments, .. } = &mut *self.objects.borrow_mut();
         bases.retain(|it| it.shard != shard || it.folder == folder);
         segments.retain(|it| it.shard != shard || it.last > slot);
-        (self.report)(Event::Base { shard, slot, bytes: manifest.size_bytes() });
+        (self.task.report)(Event::Base { shard, slot, bytes: manifest.size_bytes() });
         Ok(())
     }
 
@@ -290,8 +334,4 @@ impl<S: Source> Archiver<'_, S> {
         let next = Epoch(membership.epoch.0 + 1);
         self.objects.borrow().epochs.get(&next).is_some_and(|(since, _)| *since > slot)
     }
-}
-
-fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

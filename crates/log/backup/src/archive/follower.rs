@@ -1,7 +1,7 @@
 //! Stores one shard's journal as it grows, and tells the shard's replicas how much has been stored.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -12,15 +12,17 @@ use gridlog_protocol::wire::status::{ReplicaStatus, StateHash};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{NodeId, ShardId, Slot};
 
-use super::archiver::{Archiver, Event, ROUND};
+use super::archiver::{Archiver, Event};
 use super::segment::Segment;
-use crate::shard::{PART_BYTES, PAUSE};
+use crate::shard::PART_BYTES;
 use crate::{Error, Source};
 
-/// A replica that is silent for this long is left for another. The wait doubles while none answers.
-const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(2);
-/// Once a replica has dropped the next slot, the others have this long to supply it.
-const GAP_WAIT: Duration = Duration::from_secs(5);
+/// A replica that is silent for this many rounds is left for another. The wait doubles while none answers.
+const FIRST_ANSWER_ROUNDS: u32 = 2;
+/// Once a replica has dropped the next slot, the others have this many rounds to supply it.
+const GAP_ROUNDS: u32 = 5;
+/// How often in a round it looks for new slots.
+const LOOKS_PER_ROUND: u32 = 10;
 
 pub(super) struct Follower<'a, S> {
     archiver: &'a Archiver<'a, S>,
@@ -31,6 +33,10 @@ pub(super) struct Follower<'a, S> {
     durable: RefCell<BTreeMap<NodeId, Slot>>,
     /// The latest hashes on which two replicas have agreed. One replica's own cannot show that it is wrong.
     agreed: RefCell<Vec<StateHash>>,
+    /// How often a replica has been found to have diverged, and the replicas that still have.
+    pub divergences: Cell<u64>,
+    diverged: RefCell<BTreeSet<NodeId>>,
+    round: Duration,
 }
 
 /// The connections over which the journal is read.
@@ -50,9 +56,12 @@ enum Page {
 
 impl<'a, S: Source> Follower<'a, S> {
     pub fn new(archiver: &'a Archiver<'a, S>, shard: ShardId) -> Self {
-        let stored = archiver.objects.borrow().segments_of(shard).map(|it| it.last).max();
-        let (durable, agreed) = Default::default();
-        Follower { archiver, shard, stored: Cell::new(stored), durable, agreed }
+        let objects = archiver.objects.borrow();
+        let base = objects.bases.iter().filter(|it| it.shard == shard).map(|it| it.slot).max();
+        let stored = objects.segments_of(shard).map(|it| it.last).max().or(base).into();
+        let (durable, agreed, divergences, diverged) = Default::default();
+        let round = archiver.task.pace.round;
+        Follower { archiver, shard, stored, durable, agreed, divergences, diverged, round }
     }
 
     /// Has every replica keep the journal that is not stored yet, and notes how far each has come.
@@ -76,7 +85,7 @@ impl<'a, S: Source> Follower<'a, S> {
             let is_agreed = |hash: &&StateHash| hashes.iter().filter(|it| it == hash).count() > 1;
             self.agreed.replace(hashes.iter().filter(is_agreed).copied().collect());
             self.durable.replace(durable);
-            self.archiver.source.reader().sleep(ROUND).await;
+            self.archiver.source.reader().sleep(self.round).await;
         }
     }
 
@@ -91,7 +100,7 @@ impl<'a, S: Source> Follower<'a, S> {
             Some(connection) => connection,
             None => source.connect(&membership, node).await.ok()?,
         };
-        source.ask(&mut connection, self.question(None), FIRST_ANSWER_WAIT).await.ok()?;
+        source.ask(&mut connection, self.question(None), self.first_answer_wait()).await.ok()?;
         Some((node, connection, status))
     }
 
@@ -100,8 +109,20 @@ impl<'a, S: Source> Follower<'a, S> {
         let status = self.archiver.source.status(&self.archiver.membership(), node).await?;
         // A node that has not heard of format 6 may be of a release that cannot decode the question.
         let knows_follow = status.format >= super::archiver::FIRST_FORMAT;
-        let is_usable = |it: &ReplicaStatus| it.log == Some(self.archiver.log) && !it.diverged;
-        status.replica.filter(|it| knows_follow && is_usable(it)).ok_or(admin::Error::Unreachable)
+        let replica = status.replica.filter(|it| knows_follow && it.log == Some(self.archiver.log));
+        match &replica {
+            Some(it) if it.diverged => {
+                let is_news = self.diverged.borrow_mut().insert(node);
+                self.divergences.update(|count| count + u64::from(is_news));
+            }
+            Some(_) => _ = self.diverged.borrow_mut().remove(&node),
+            None => {}
+        }
+        replica.filter(|it| !it.diverged).ok_or(admin::Error::Unreachable)
+    }
+
+    fn first_answer_wait(&self) -> Duration {
+        FIRST_ANSWER_ROUNDS * self.round
     }
 
     fn question(&self, after: Option<Slot>) -> Question {
@@ -111,18 +132,18 @@ impl<'a, S: Source> Follower<'a, S> {
 
     pub async fn store_journal(&self) -> Result<Infallible, Error> {
         let clock = self.archiver.source.reader();
-        let (connections, answer_wait) = (BTreeMap::new(), FIRST_ANSWER_WAIT);
+        let (connections, answer_wait) = (BTreeMap::new(), self.first_answer_wait());
         let mut reading = Reading { connections, replica: None, answer_wait };
         loop {
             let Some(stored) = self.stored.get() else {
                 self.stored.set(self.furthest().map(|(_, slot)| slot));
-                clock.sleep(PAUSE).await;
+                clock.sleep(self.round / LOOKS_PER_ROUND).await;
                 continue;
             };
             match self.gather(&mut reading, stored).await {
                 Some(values) => self.store(stored.next(), &values).await?,
                 None => {
-                    (self.archiver.report)(Event::Gap(self.shard, stored));
+                    (self.archiver.task.report)(Event::Gap(self.shard, stored));
                     self.stored.set(self.furthest().map(|(_, slot)| slot.max(stored)));
                 }
             }
@@ -138,7 +159,7 @@ impl<'a, S: Source> Follower<'a, S> {
         let clock = self.archiver.source.reader();
         let (began, mut dropped_at) = (clock.now(), None);
         let (mut values, mut bytes) = (Vec::new(), 0);
-        while values.is_empty() || (bytes < PART_BYTES && clock.now() - began < ROUND) {
+        while values.is_empty() || (bytes < PART_BYTES && clock.now() - began < self.round) {
             match self.next_page(reading, stored.plus(values.len() as u64)).await {
                 Page::Slots(page, more) => {
                     bytes +=
@@ -151,13 +172,14 @@ impl<'a, S: Source> Follower<'a, S> {
                 Page::NotYet => {}
                 Page::Dropped if !values.is_empty() => break,
                 Page::Dropped
-                    if clock.now() - *dropped_at.get_or_insert(clock.now()) > GAP_WAIT =>
+                    if clock.now() - *dropped_at.get_or_insert(clock.now())
+                        > GAP_ROUNDS * self.round =>
                 {
                     return None;
                 }
                 Page::Dropped => {}
             }
-            clock.sleep(2 * PAUSE).await;
+            clock.sleep(self.round / LOOKS_PER_ROUND).await;
         }
         Some(values)
     }
@@ -175,14 +197,15 @@ impl<'a, S: Source> Follower<'a, S> {
                     let end = after.plus(values.len() as u64);
                     let further = self.furthest().filter(|&(_, durable)| !more && durable > end);
                     reading.replica = Some(further.map_or(node, |(other, _)| other));
-                    reading.answer_wait = FIRST_ANSWER_WAIT.max(reading.answer_wait / 2);
+                    reading.answer_wait = self.first_answer_wait().max(reading.answer_wait / 2);
                     return Page::Slots(values, more || further.is_some());
                 }
                 Ok(Answer::Replaced) => outcome = Page::Dropped,
                 Ok(_) => {}
                 Err(error) => {
                     if matches!(error, admin::Error::TimedOut) {
-                        reading.answer_wait = self.archiver.patience.min(2 * reading.answer_wait);
+                        reading.answer_wait =
+                            self.archiver.task.patience.min(2 * reading.answer_wait);
                     }
                     self.durable.borrow_mut().remove(&node);
                     reading.replica.take_if(|it| *it == node);
@@ -203,9 +226,11 @@ impl<'a, S: Source> Follower<'a, S> {
         let mut connection = match reading.connections.remove(&node) {
             Some(connection) => connection,
             None if membership.nodes.contains_key(&node) => {
-                // The process that was last seen here may have given way to one of another log.
+                // The process that was last seen here may have given way to one of another log. In this
+                // order, a connection that works is to the process whose status was read.
+                let connection = source.connect(&membership, node).await?;
                 self.status_of(node).await?;
-                source.connect(&membership, node).await?
+                connection
             }
             None => return Err(admin::Error::Unreachable),
         };
@@ -231,7 +256,7 @@ impl<'a, S: Source> Follower<'a, S> {
         let (segment, bytes) = Segment::pack((&archiver.timeline, self.shard), first, values, hash);
         let name = segment.part_of(&archiver.timeline).name;
         archiver
-            .persist(async || archiver.place.put_part(name.clone(), bytes.clone()).await)
+            .persist(async || archiver.task.place.put_part(name.clone(), bytes.clone()).await)
             .await?;
         self.stored.set(Some(segment.last));
         archiver.objects.borrow_mut().segments.insert(segment);

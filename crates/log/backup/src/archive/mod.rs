@@ -2,27 +2,30 @@
 //!
 //! ```text
 //!  PLACE/CLUSTER-LOG/            one timeline, since a restored cluster uses slot numbers again
-//!    journal/SHARD/FIRST-LAST-…  a compressed segment of one shard's journal
-//!    bases/ID/manifest.json      a backup of one shard, whose parts are in parts/ID/
-//!    epochs/ID/manifest.json     a backup of no shard, which records one membership
+//!    journal/SHARD/LAST-FIRST-…  a compressed segment of one shard's journal
+//!    bases/SHARD-SLOT-ID/        the manifest of a backup of one shard, whose parts are in parts/ID/
+//!    epochs/EPOCH-ID/            the manifest of a backup of no shard, which records one membership
 //! ```
 //!
 //! Objects are only added, under names that nobody else chooses, and each after all that it depends
 //! on. So whatever crashes, second archivers and pruners do, a reader sees some subset of true objects.
 //! `plan` decides which slots such a subset can restore, and `timeline` reads one from the store.
-//! `archiver` writes the objects, with a `follower` for each shard's journal. `moment` finds the slot of a time.
+//! `archiver` writes the objects, with a `follower` for each shard's journal. `moment` finds the slot of a time,
+//! and `prune` deletes what only old slots need.
 
 mod archiver;
 mod follower;
 mod moment;
 mod plan;
+mod prune;
 pub(crate) mod segment;
 mod timeline;
 
-pub use archiver::{Event, run};
+pub use archiver::{Event, Pace, Task, run, run_from};
 use gridlog_protocol::{ShardId, Slot};
 pub use moment::When;
-pub use timeline::{Pruned, Timeline, Window};
+pub use prune::Pruned;
+pub use timeline::{Extent, Timeline, Window};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
@@ -39,7 +42,7 @@ pub enum ArchiveError {
     SlotOutside(Slot),
     #[error(
         "the archive cannot restore that time, which is in a gap or beyond an end; \
-         `gridlog archive status` shows what it can"
+         `gridlog archive status` shows what it can, and --at latest gives the very end"
     )]
     TimeOutside,
     #[error("the archive cannot restore any slot yet; see `gridlog archive status`")]

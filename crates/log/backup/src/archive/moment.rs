@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gridlog_protocol::Slot;
 
-use super::{ArchiveError, Timeline};
+use super::{ArchiveError, Extent, Timeline};
 use crate::Error;
 
 /// An archiver stores a segment every second.
@@ -32,7 +32,7 @@ impl Timeline {
     /// Fails if an archiver is still adding to this timeline.
     pub async fn check_ended(&self) -> Result<(), Error> {
         tokio::time::sleep(GROWTH_WAIT).await;
-        let later = Timeline::read(&self.place, &self.name).await?;
+        let later = Timeline::read(&self.place, &self.name, Extent::Newest).await?;
         match later.objects.segments.is_subset(&self.objects.segments) {
             true => Ok(()),
             false => Err(ArchiveError::StillGrowing(later.slot_at(When::Latest).await?))?,
@@ -86,7 +86,7 @@ mod tests {
             let (folder, slot) = (first.to_string(), Slot(first - 1));
             bases.push(Base { folder, shard, slot, epoch: Epoch(0), bytes: 0, stored_ms: 0 });
         }
-        let mut timeline = Timeline::read(&place, "t").await.unwrap();
+        let mut timeline = Timeline::read(&place, "t", Extent::Whole).await.unwrap();
         let map = ShardMap { spread: vec![shard], pinned: Default::default() };
         timeline.objects.epochs.insert(Epoch(0), (Slot(0), Placement { map, target: None }));
         timeline.objects.bases = bases;
@@ -103,6 +103,22 @@ mod tests {
             let error = timeline.slot_at(When::Time(ms)).await.unwrap_err();
             assert!(matches!(error, Error::Archive(ArchiveError::TimeOutside)), "{ms}: {error}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_clock_that_was_ahead_does_not_make_an_archive_look_fresh() {
+        let future = u64::MAX / 2;
+        let corrected = timeline(&[(2, &[10, future]), (4, &[30, 40])]).await;
+        assert_eq!(corrected.newest_ms(), Some(40));
+        let still_ahead = timeline(&[(2, &[10, future])]).await;
+        assert!(still_ahead.newest_ms().is_some_and(|it| it < future));
+    }
+
+    #[tokio::test]
+    async fn pruning_counts_back_from_the_newest_slot_however_old_that_is() {
+        let timeline = timeline(&[(2, &[10, 20]), (4, &[30, 40]), (6, &[50])]).await;
+        assert_eq!(timeline.prune(Duration::from_secs(3600)).await.unwrap().objects, 0);
+        assert_eq!(timeline.prune(Duration::ZERO).await.unwrap().objects, 2);
     }
 
     #[tokio::test]

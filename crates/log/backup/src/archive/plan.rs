@@ -101,12 +101,19 @@ impl Objects {
     }
 
     pub fn segments_of(&self, shard: ShardId) -> impl Iterator<Item = &Segment> {
-        self.segments.iter().filter(move |it| it.shard == shard)
+        let from_first = self.segments.range(Segment { shard, ..Segment::default() }..);
+        from_first.take_while(move |it| it.shard == shard)
+    }
+
+    /// The last epoch that is known to have begun by `slot`, with its placement.
+    pub fn epoch_at(&self, slot: Slot) -> Option<(Epoch, &Placement)> {
+        let (&epoch, (_, placement)) = self.epochs.iter().rfind(|(_, it)| it.0 <= slot)?;
+        Some((epoch, placement))
     }
 
     /// The newest base that reaches `slot`, for each owner in the placement at that slot.
     fn bases_for(&self, slot: Slot, reach: impl Fn(&Base) -> Slot) -> Option<(Epoch, Vec<&Base>)> {
-        let (&epoch, (_, placement)) = self.epochs.iter().rfind(|(_, it)| it.0 <= slot)?;
+        let (epoch, placement) = self.epoch_at(slot)?;
         let newest = |shard| {
             let earlier = self.bases.iter().filter(|it| it.shard == shard && it.slot <= slot);
             earlier.filter(|it| reach(it) >= slot).max_by_key(|it| it.slot)

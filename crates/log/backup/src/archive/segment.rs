@@ -15,7 +15,7 @@ pub(crate) const SEGMENT: Format = Format { kind: *b"glarchiv", version: 1 };
 const MOST_UNPACKED_BYTES: usize = 128 << 20;
 
 /// What a listing of the store tells of a segment. All but the last two fields are in its name.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Segment {
     pub shard: ShardId,
     pub first: Slot,
@@ -76,7 +76,7 @@ impl Segment {
     /// `None` for an object in a timeline's journal folder that is not named like a segment.
     pub fn listed(object: &Object) -> Option<Segment> {
         let (shard, name) = object.name.split_once('/')?;
-        let [first, last, earliest, latest, checksum] =
+        let [last, first, earliest, latest, checksum] =
             Vec::from_iter(name.split('-')).try_into().ok()?;
         let segment = Segment {
             shard: ShardId(shard.parse().ok()?),
@@ -94,9 +94,15 @@ impl Segment {
         (is_sound && segment.name() == object.name).then_some(segment)
     }
 
+    /// What sorts just before the names, in a shard's folder, of the segments that end at `slot` or later.
+    pub fn name_before(slot: Slot) -> String {
+        format!("{:016}", slot.0)
+    }
+
     fn name(&self) -> String {
         let Segment { shard, first, last, earliest_ms, latest_ms, checksum, .. } = self;
-        format!("{shard}/{:016}-{:016}-{earliest_ms}-{latest_ms}-{checksum}", first.0, last.0)
+        let (last, first) = (Segment::name_before(*last), first.0);
+        format!("{shard}/{last}-{first}-{earliest_ms}-{latest_ms}-{checksum}")
     }
 
     pub fn part_of(&self, timeline: &str) -> Part {

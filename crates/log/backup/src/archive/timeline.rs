@@ -1,11 +1,11 @@
 //! What a store has of one log of one cluster. Everything here reads only the store.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::{ClusterId, LogId, Slot};
+use gridlog_protocol::{ClusterId, LogId, ShardId, Slot};
 
 use super::ArchiveError;
 use super::plan::{Base, Objects};
@@ -15,9 +15,7 @@ use crate::place::Object;
 use crate::restore::fault;
 use crate::{Error, Manifest, Place};
 
-const REQUESTS_AT_ONCE: usize = 32;
-/// Parts without a manifest may be of a base that is still being copied, so they are kept this long.
-const UNFINISHED_BASE_MS: u64 = 24 * 3_600_000;
+pub(super) const REQUESTS_AT_ONCE: usize = 32;
 /// A segment's state hash may be from after the slot that is restored, so earlier ones are tried too.
 const SEGMENTS_WITH_A_HASH: usize = 3;
 
@@ -28,9 +26,27 @@ pub struct Timeline {
     pub(super) place: Place,
     pub(super) objects: Objects,
     /// Those of the bases and of the epochs, by their folders.
-    manifests: BTreeMap<String, Manifest>,
+    pub(super) manifests: BTreeMap<String, Manifest>,
     /// The parts of bases, finished or not, by their names in the place.
-    parts: BTreeMap<String, Object>,
+    pub(super) parts: BTreeMap<String, Object>,
+    pub(super) extent: Extent,
+}
+
+/// How much of a timeline to read. Two days of a large cluster are millions of objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    Whole,
+    /// Each shard's newest base, and the journal since. That shows how far the archive has come.
+    Newest,
+    /// Also what is needed to restore this slot.
+    From(Slot),
+}
+
+/// What a listing has found, by the objects' names in the folder of their kind.
+struct Listing {
+    bases: Vec<Object>,
+    journal: Vec<Object>,
+    parts: Vec<Object>,
 }
 
 /// Slots that can all be restored, with times in milliseconds since 1970 that are within the window
@@ -42,10 +58,19 @@ pub struct Window {
     pub times_ms: Option<(u64, u64)>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Pruned {
-    pub objects: usize,
-    pub bytes: u64,
+/// The name of a base's folder. A reader chooses bases by their names.
+pub(super) fn name_of_base(shard: ShardId, slot: Slot, id: &str) -> String {
+    format!("{shard}-{slot}-{id}")
+}
+
+fn parse_base(object: &Object) -> Option<(ShardId, Slot, &str)> {
+    let [shard, slot, id] = Vec::from_iter(folder_of(object)?.split('-')).try_into().ok()?;
+    Some((ShardId(shard.parse().ok()?), Slot(slot.parse().ok()?), id))
+}
+
+/// `None` unless the object is a manifest.
+fn folder_of(object: &Object) -> Option<&str> {
+    object.name.strip_suffix(NAME)?.strip_suffix('/')
 }
 
 pub(super) fn name_of(cluster: ClusterId, log: LogId) -> String {
@@ -78,23 +103,32 @@ impl Timeline {
     }
 
     /// Reads the timeline called `name`, or else the only one.
-    pub async fn choose(place: &Place, name: Option<&str>) -> Result<Timeline, Error> {
+    pub async fn choose(place: &Place, name: Option<&str>, extent: Extent) -> Result<Self, Error> {
         let (names, at) = (Timeline::names_in(place).await?, place.to_string());
-        match (name, &names[..]) {
-            (None, [only]) => Timeline::read(place, only).await,
+        let name = match (name, &names[..]) {
+            (None, [only]) => only,
             (None, _) => Err(ArchiveError::WhichTimeline { place: at, names: names.join(", ") })?,
-            (Some(name), _) if names.iter().any(|it| it == name) => {
-                Timeline::read(place, name).await
-            }
+            (Some(name), _) if names.iter().any(|it| it == name) => name,
             (Some(name), _) => Err(ArchiveError::NoTimeline { place: at, name: name.into() })?,
-        }
+        };
+        Timeline::read(place, name, extent).await
     }
 
-    pub async fn read(place: &Place, name: &str) -> Result<Timeline, Error> {
+    /// It reads the whole timeline if the bases that `extent` suggests do not serve.
+    pub async fn read(place: &Place, name: &str, extent: Extent) -> Result<Timeline, Error> {
+        let timeline = Timeline::read_only(place, name, extent).await?;
+        let serves = match extent {
+            Extent::Whole => true,
+            Extent::Newest => timeline.newest_ms().is_some(),
+            Extent::From(slot) => timeline.objects.plan(slot).is_some(),
+        };
+        if serves { Ok(timeline) } else { Timeline::read_only(place, name, Extent::Whole).await }
+    }
+
+    async fn read_only(place: &Place, name: &str, extent: Extent) -> Result<Timeline, Error> {
         // Each kind is listed before those that it depends on, which were therefore stored already.
-        let list = async |kind: &str| place.child(&format!("{name}/{kind}")).objects().await;
-        let (bases, journal) = (list("bases").await?, list("journal").await?);
-        let (epochs, parts) = (list("epochs").await?, list("parts").await?);
+        let Listing { bases, journal, parts } = Listing::of(&place.child(name), extent).await?;
+        let epochs = place.child(&format!("{name}/epochs")).objects().await?;
         let segments = journal.iter().filter_map(Segment::listed).collect();
         let mut timeline = Timeline {
             name: name.into(),
@@ -103,12 +137,12 @@ impl Timeline {
             objects: Objects { segments, ..Objects::default() },
             manifests: BTreeMap::new(),
             parts: parts.into_iter().map(|it| (format!("{name}/parts/{}", it.name), it)).collect(),
+            extent,
         };
         let mut folders = Vec::new();
         for (kind, objects) in [("bases", bases), ("epochs", epochs)] {
             folders.extend(objects.iter().filter_map(|object| {
-                let folder = object.name.strip_suffix(NAME)?.strip_suffix('/')?;
-                Some((format!("{name}/{kind}/{folder}"), object.stored_ms))
+                Some((format!("{name}/{kind}/{}", folder_of(object)?), object.stored_ms))
             }));
         }
         let read = async |it: (String, u64)| (Manifest::read(&place.child(&it.0)).await, it);
@@ -146,12 +180,19 @@ impl Timeline {
         let window = |range: std::ops::RangeInclusive<Slot>| {
             let (first, last) = (*range.start(), *range.end());
             let timed = || self.objects.segments.iter().filter(|it| it.latest_ms > 0);
-            let starts = timed().filter(|it| range.contains(&it.first)).map(|it| it.earliest_ms);
-            let ends = timed().filter(|it| range.contains(&it.last)).map(|it| it.latest_ms);
-            let times = starts.chain(ends);
-            Window { first, last, times_ms: times.clone().min().zip(times.max()) }
+            let start = timed().filter(|it| range.contains(&it.first)).min_by_key(|it| it.first);
+            let end = timed().filter(|it| range.contains(&it.last)).max_by_key(|it| it.last);
+            // A leader's clock may have been ahead, which must not make an archive look fresh.
+            let to = end.map(|it| it.latest_ms.min(it.stored_ms));
+            let from = start.map(|it| it.earliest_ms).or(to);
+            Window { first, last, times_ms: from.zip(to) }
         };
         self.objects.windows().into_iter().map(window).collect()
+    }
+
+    /// About when the newest slot that can be restored was written, in milliseconds since 1970.
+    pub fn newest_ms(&self) -> Option<u64> {
+        self.windows().iter().rev().find_map(|it| Some(it.times_ms?.1))
     }
 
     /// The newest slot that can be restored.
@@ -167,11 +208,12 @@ impl Timeline {
             let mut copy = self.manifests[&base.folder].shards[0].clone();
             copy.journal.extend(journal.iter().map(|it| it.part_of(&self.name)));
             // A replica's hash covers the partitions that it follows, and a replay lacks those.
-            let mut epochs = self.objects.epochs.range(base.epoch..=plan.epoch);
-            if epochs.all(|(_, (_, placement))| placement.target.is_none()) {
-                let hash = self.state_hash(journal, slot).await?;
-                copy.state_hash = hash.filter(|it| it.slot >= base.slot);
-            }
+            let is_comparable = |hash: &StateHash| {
+                let placement = self.objects.epoch_at(hash.slot).map(|it| it.1);
+                hash.slot >= base.slot
+                    && placement.is_some_and(|it| !it.followers().contains(&base.shard))
+            };
+            copy.state_hash = self.state_hash(journal, slot).await?.filter(is_comparable);
             if let Some(last) = journal.last().filter(|_| time_ms.is_none()) {
                 let slots = self.slots_of(last).await?.into_iter().filter(|it| it.0 <= slot);
                 time_ms = slots.filter_map(|(_, time)| time).next_back();
@@ -220,61 +262,48 @@ impl Timeline {
         let packed = Packed::decode(&self.place.get_part(&part).await?, &self.name, segment.shard);
         packed.map_err(|bad| fault(&self.place, &part, bad))
     }
+}
 
-    /// Deletes what is needed only for slots that were stored more than `keep` before the newest that can
-    /// be restored. Counting back from the present would erase the archive of a site that has died.
-    pub async fn prune(&self, keep: Duration) -> Result<Pruned, Error> {
-        let (windows, segments) = (self.objects.windows(), &self.objects.segments);
-        let Some(newest) = self.newest().and_then(|slot| self.objects.plan(slot)) else {
-            return Ok(Pruned::default());
+impl Listing {
+    async fn of(timeline: &Place, extent: Extent) -> Result<Listing, Error> {
+        let mut bases = timeline.child("bases").objects().await?;
+        let from = match extent {
+            Extent::Newest => Slot::MAX,
+            Extent::From(slot) => slot,
+            Extent::Whole => {
+                let journal = timeline.child("journal").objects().await?;
+                return Ok(Listing {
+                    bases,
+                    journal,
+                    parts: timeline.child("parts").objects().await?,
+                });
+            }
         };
-        let ends = newest.shards.iter().map(|(base, journal)| match journal.last() {
-            Some(segment) => segment.stored_ms,
-            None => base.stored_ms,
-        });
-        let newest_ms = ends.min().unwrap_or_default();
-        let cut_ms = newest_ms.saturating_sub(keep.as_millis().try_into().unwrap_or(u64::MAX));
-        let old = segments.iter().filter(|it| it.stored_ms <= cut_ms).map(|it| it.last).max();
-        let before = windows.iter().rfind(|it| Some(*it.start()) <= old);
-        let Some(cut) = before.map(|it| *it.end()).min(old) else { return Ok(Pruned::default()) };
-        let kept = self.objects.kept_from(cut);
-
-        let is_kept = |folder: &String, manifest: &Manifest| match manifest.shards.is_empty() {
-            true => kept.epochs.contains_key(&manifest.membership().epoch),
-            false => kept.bases.iter().any(|base| base.folder == *folder),
-        };
-        let (staying, going): (Vec<_>, Vec<_>) =
-            self.manifests.iter().partition(|(folder, manifest)| is_kept(folder, manifest));
-        let (bases, epochs): (Vec<_>, Vec<_>) =
-            going.iter().partition(|it| !it.1.shards.is_empty());
-        let (needed, freed) = (names_of_parts(&staying), names_of_parts(&bases));
-        let is_abandoned = |it: &Object| it.stored_ms + UNFINISHED_BASE_MS < cut_ms;
-        let parts = self.parts.iter().filter(|&(name, object)| {
-            !needed.contains(name) && (freed.contains(name) || is_abandoned(object))
-        });
-        let segments = segments.difference(&kept.segments).map(|it| it.part_of(&self.name));
-        let manifest_in = |(folder, _): &(&String, _)| (format!("{folder}/{NAME}"), 0);
-
-        // Each kind goes before those that it depends on, so an interruption leaves a sound archive.
-        let mut pruned = Pruned::default();
-        for kind in [
-            Vec::from_iter(bases.iter().map(manifest_in)),
-            parts.map(|(name, object)| (name.clone(), object.bytes)).collect(),
-            segments.map(|part| (part.name, part.bytes)).collect(),
-            epochs.iter().map(manifest_in).collect(),
-        ] {
-            let deletes = stream::iter(&kind).map(|(name, _)| self.place.delete(name));
-            deletes.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
-            pruned.objects += kind.len();
-            pruned.bytes += kind.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        // A shard's newest base is kept too, since it knows the most places of records of generations.
+        let (mut starts, mut ends) = (BTreeMap::new(), BTreeMap::new());
+        for (shard, slot, _) in BTreeSet::from_iter(bases.iter().filter_map(parse_base)) {
+            starts.extend((slot <= from).then_some((shard, slot)));
+            ends.insert(shard, slot);
         }
-        Ok(pruned)
+        let is_chosen = |(shard, slot, _): (ShardId, Slot, &str)| {
+            starts.get(&shard) == Some(&slot) || ends[&shard] == slot
+        };
+        bases.retain(|it| parse_base(it).is_some_and(is_chosen));
+        let journals = starts.iter().map(async |(shard, &slot)| {
+            let folder = timeline.child(&format!("journal/{shard}"));
+            Ok(in_folder(shard, folder.objects_after(&Segment::name_before(slot)).await?))
+        });
+        let parts = bases.iter().filter_map(parse_base).map(async |(.., id)| {
+            Ok(in_folder(id, timeline.child(&format!("parts/{id}")).objects().await?))
+        });
+        let journal: Result<_, Error> = try_join_all(journals).await;
+        let parts: Result<_, Error> = try_join_all(parts).await;
+        Ok(Listing { journal: journal?.concat(), parts: parts?.concat(), bases })
     }
 }
 
-fn names_of_parts<'a>(manifests: &[(&String, &'a Manifest)]) -> BTreeSet<&'a String> {
-    let shards = manifests.iter().flat_map(|(_, manifest)| &manifest.shards);
-    shards.flat_map(ShardCopy::parts).map(|part| &part.name).collect()
+fn in_folder(folder: impl std::fmt::Display, objects: Vec<Object>) -> Vec<Object> {
+    objects.into_iter().map(|it| Object { name: format!("{folder}/{}", it.name), ..it }).collect()
 }
 
 impl Objects {

@@ -1,10 +1,12 @@
 use std::cell::Cell;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, ensure};
 use chrono::{DateTime, SecondsFormat};
 use gridlog_backup::Place;
-use gridlog_backup::archive::{self, Event, Timeline, When, Window};
+use gridlog_backup::archive::{self, Event, Extent, Pace, Task, Timeline, When, Window};
 use gridlog_log_client::Cluster;
 use gridlog_protocol::{ShardId, Slot};
 use indicatif::HumanBytes;
@@ -14,6 +16,7 @@ use crate::table;
 
 /// An outage fails a request every second, and one line in this time says enough.
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
+const NOT_SOUND: &str = "the archive is empty, or has damaged objects, which no moment above needs";
 
 /// Keep a copy of the log, from which the cluster can be restored at any moment
 ///
@@ -41,9 +44,15 @@ enum Order {
     /// Show which moments can be restored. It reads only the store
     Status {
         place: String,
-        /// Exit with 1 if the newest moment is older than this, such as 30s
+        /// Look only at this timeline. --max-lag and --metrics need it if there are several
+        #[arg(long, value_name = "NAME")]
+        timeline: Option<String>,
+        /// Show only the newest moment, and exit with 1 if it is older than this, such as 30s
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         max_lag: Option<Duration>,
+        /// Show only the newest moment, and write its time to this file for Prometheus
+        #[arg(long, value_name = "FILE")]
+        metrics: Option<PathBuf>,
     },
     /// Delete what only older moments need
     Prune {
@@ -87,11 +96,25 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
             let (cluster, warned) = (Cluster::new(&config)?, Cell::new(None));
             let shards = Vec::from_iter(shards.into_iter().map(ShardId));
             let report = &|event: Event<'_>| report(event, &place, &warned);
-            block_on(async {
-                match archive::run(&config, &cluster, &place, &shards, timeout, report).await? {}
-            })
+            let task = Task {
+                config: &config,
+                place: &place,
+                shards: &shards,
+                patience: timeout,
+                pace: Pace::default(),
+                report,
+                seed: rand::random(),
+                began: SystemTime::now(),
+            };
+            block_on(async { match archive::run(&cluster, task).await? {} })
         }
-        Order::Status { place, max_lag } => block_on(status(&Place::new(&place)?, max_lag)),
+        Order::Status { place, timeline, max_lag: None, metrics: None } => {
+            block_on(list_windows(&Place::new(&place)?, timeline.as_deref()))
+        }
+        Order::Status { place, timeline, max_lag, metrics } => {
+            let archive = (&Place::new(&place)?, timeline.as_deref());
+            block_on(check_lag(archive, max_lag, metrics.as_deref()))
+        }
         Order::Prune { place, keep } => block_on(prune(&Place::new(&place)?, keep)),
     }
 }
@@ -114,38 +137,85 @@ fn report(event: Event<'_>, place: &Place, warned: &Cell<Option<Instant>>) {
     }
 }
 
-async fn status(place: &Place, max_lag: Option<Duration>) -> anyhow::Result<()> {
-    // Before the listing, which may take long and would count as lag.
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let (mut newest_ms, mut faults) = (None, 0);
-    for name in Timeline::names_in(place).await? {
-        let timeline = Timeline::read(place, &name).await?;
-        let windows = timeline.windows();
+/// Lists the windows of one timeline, or of all.
+async fn list_windows(place: &Place, only: Option<&str>) -> anyhow::Result<()> {
+    let names = match only {
+        Some(name) => vec![name.into()],
+        None => Timeline::names_in(place).await?,
+    };
+    let mut is_sound = true;
+    for name in names {
+        let (now, timeline) = (now_ms()?, Timeline::choose(place, Some(&name), Extent::Whole));
+        let timeline = timeline.await?;
         say!("timeline {name}")?;
-        let row = |&Window { first, last, times_ms }: &Window| {
+        let row = |Window { first, last, times_ms }| {
             let [from, to] = times_ms.map_or(["-".into(), "-".into()], |(a, b)| [time(a), time(b)]);
             [from, to, first.to_string(), last.to_string()]
         };
-        table::print(["FROM", "TO", "FIRST SLOT", "LAST SLOT"], windows.iter().map(row))?;
-        timeline.faults.iter().for_each(|fault| eprintln!("warning: {fault}"));
-        faults += timeline.faults.len();
-        newest_ms = windows.iter().filter_map(|it| Some(it.times_ms?.1)).chain(newest_ms).max();
+        let rows = timeline.windows().into_iter().map(row);
+        table::print(["FROM", "TO", "FIRST SLOT", "LAST SLOT"], rows)?;
+        is_sound &= say_lag(&timeline, now)?.is_some() && timeline.faults.is_empty();
     }
-    let Some(lag) = newest_ms.map(|it| Duration::from_millis(now_ms.saturating_sub(it))) else {
-        bail!("no moment can be restored yet; every shard needs a base from `gridlog archive run`");
-    };
-    say!("the newest moment is {:.1} s old", lag.as_secs_f64())?;
+    ensure!(is_sound, "{NOT_SOUND}");
+    Ok(())
+}
+
+/// Another cluster's timeline must not make this one look well, so it goes by one alone.
+async fn check_lag(
+    (place, name): (&Place, Option<&str>),
+    max_lag: Option<Duration>,
+    metrics: Option<&Path>,
+) -> anyhow::Result<()> {
+    let (now, timeline) = (now_ms()?, Timeline::choose(place, name, Extent::Newest).await);
+    if let Some(file) = metrics {
+        write_metrics(file, timeline.as_ref().ok())?;
+    }
+    let timeline = timeline?;
+    let lag = say_lag(&timeline, now)?;
     ensure!(
-        max_lag.is_none_or(|most| lag <= most),
+        lag.zip(max_lag).is_none_or(|(lag, most)| lag <= most),
         "the archive is late; see whether `gridlog archive run` runs for every shard, and what it prints"
     );
-    ensure!(faults == 0, "the archive has damaged objects; the moments above need none of them");
+    ensure!(lag.is_some() && timeline.faults.is_empty(), "{NOT_SOUND}");
     Ok(())
+}
+
+/// Read it before a listing, which may take long and would count as lag.
+fn now_ms() -> anyhow::Result<u64> {
+    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64)
+}
+
+fn say_lag(timeline: &Timeline, now_ms: u64) -> anyhow::Result<Option<Duration>> {
+    timeline.faults.iter().for_each(|fault| eprintln!("warning: {fault}"));
+    let lag = timeline.newest_ms().map(|it| Duration::from_millis(now_ms.saturating_sub(it)));
+    match lag {
+        Some(lag) => say!("the newest moment is {:.1} s old", lag.as_secs_f64())?,
+        None => say!("no moment can be restored yet; every shard needs a base from `archive run`")?,
+    }
+    Ok(lag)
+}
+
+/// The file has a time and not a lag, so the alert fires too if nobody writes it any more. A timeline
+/// that cannot be read has the time 0.
+fn write_metrics(file: &Path, timeline: Option<&Timeline>) -> anyhow::Result<()> {
+    let newest_seconds = timeline.and_then(Timeline::newest_ms).unwrap_or_default() as f64 / 1e3;
+    let text = format!(
+        "# HELP gridlog_archive_newest_seconds The newest moment that can be restored, since 1970\n\
+         # TYPE gridlog_archive_newest_seconds gauge\n\
+         gridlog_archive_newest_seconds {newest_seconds}\n\
+         # HELP gridlog_archive_damaged_objects Recent bases and records that cannot be used\n\
+         # TYPE gridlog_archive_damaged_objects gauge\n\
+         gridlog_archive_damaged_objects {}\n",
+        timeline.map_or(0, |it| it.faults.len())
+    );
+    let draft = file.with_extension("new");
+    let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, file));
+    written.with_context(|| format!("cannot write {}", file.display()))
 }
 
 async fn prune(place: &Place, keep: Duration) -> anyhow::Result<()> {
     for name in Timeline::names_in(place).await? {
-        let pruned = Timeline::read(place, &name).await?.prune(keep).await?;
+        let pruned = Timeline::read(place, &name, Extent::Whole).await?.prune(keep).await?;
         say!("timeline {name}: deleted {} objects, {}", pruned.objects, HumanBytes(pruned.bytes))?;
     }
     Ok(())

@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use gridlog_backup::archive::{Timeline, When};
+use gridlog_backup::archive::{Extent, Timeline, When};
 use gridlog_backup::{
     Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Placeholder, Replayed,
     Reservation, check_made_for, check_noted, latest_known_generation, verify,
@@ -137,7 +137,8 @@ impl Backup {
                 manifest => Ok(Backup { manifest: manifest?, place, machines }),
             };
         };
-        let timeline = Timeline::choose(&place, moment.timeline.as_deref()).await?;
+        let extent = if let When::Slot(slot) = when { Extent::From(slot) } else { Extent::Whole };
+        let timeline = Timeline::choose(&place, moment.timeline.as_deref(), extent).await?;
         timeline.faults.iter().for_each(|fault| eprintln!("warning: {fault}"));
         if when == When::Latest && purpose == Use::Restore {
             timeline.check_ended().await?;

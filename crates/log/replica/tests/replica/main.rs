@@ -1,6 +1,7 @@
 //! The replica role, its executor and its checkpoint together, with the test as the other roles.
 
 mod altered;
+mod archiving;
 mod bad_files;
 mod bad_source;
 mod budget;

@@ -209,6 +209,14 @@ impl Shard {
         self.network.push_back((HUB, NodeId(index as u32), Message::Replica(message)));
     }
 
+    /// Asks a question as an operator does, and drops the answer.
+    pub fn ask(&mut self, index: usize, question: wire::catch_up::Question) {
+        let host = &mut self.nodes[index].process.as_mut().expect("the node is up").host;
+        let (conn, order) = (ConnId(1), wire::frontend::Admin::AskReplica(question));
+        host.on_client_open(conn, access::Credentials::UNAUTHENTICATED);
+        host.on_request(conn, wire::frontend::Request::Admin { tag: Tag(0), order });
+    }
+
     /// Writes one slot a tick.
     pub fn churn(&mut self, slots: u64) {
         for _ in 0..slots {

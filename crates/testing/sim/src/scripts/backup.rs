@@ -21,7 +21,7 @@ use crate::env::{Env, PATIENCE};
 use crate::oracle::{Verdict, require};
 
 /// How long a backup waits for a shard from which nothing comes.
-const STALL_TIMEOUT: Duration = PATIENCE.saturating_mul(20);
+pub(super) const STALL_TIMEOUT: Duration = PATIENCE.saturating_mul(20);
 /// How many nodes are asked for the membership before the cluster counts as unreachable.
 const NODES_TO_TRY: usize = 8;
 /// Now and then the backup's storage is so slow that replicas stop keeping their files for it.
@@ -100,16 +100,16 @@ fn draw_outdated(env: &mut Env) -> Option<Arc<Membership>> {
     outdated
 }
 
-fn config(env: &Env) -> Config {
+pub(super) fn config(env: &Env) -> Config {
     let mut config = Config::new(Membership::clone(&env.scenario.first), env.scenario.machine());
     config.cluster = CLUSTER;
     config
 }
 
-struct Simulated<'a> {
-    io: &'a Io,
+pub(super) struct Simulated<'a> {
+    pub io: &'a Io,
     /// What the backup is told whenever it asks for the membership, if not what some node says.
-    outdated: Option<Arc<Membership>>,
+    pub outdated: Option<Arc<Membership>>,
 }
 
 impl Source for Simulated<'_> {

@@ -1,7 +1,9 @@
 //! Actors that are written as async functions, so that they can call the production code that is
 //! async: the change feed's cursor and the taking of backups. The simulator polls them itself.
 
+mod archive;
 mod backup;
+mod flaky_store;
 mod io;
 mod line;
 mod restore;
@@ -19,6 +21,7 @@ use gridlog_protocol::Principal;
 use gridlog_protocol::access::Credentials;
 use gridlog_protocol::access::Rights::{Admin, AllVolumes};
 
+pub use self::archive::simulate_archive;
 pub use self::backup::Backup;
 pub use self::io::Io;
 pub use self::line::{Line, decode as decode_response};
@@ -40,6 +43,8 @@ pub enum ScriptKind {
     Tenant,
     /// Takes backups.
     Backup,
+    /// Runs two archivers and a pruner.
+    Archive,
     /// Uses a tree through the client library's operations, and at last reads all of it.
     TreeCaller,
     /// Uses a tree through the client library's router, as pipelines do.
@@ -64,6 +69,7 @@ impl ScriptKind {
         Box::new(match self {
             ScriptKind::Watcher => Script::new(index, with(rights), watcher::run, env),
             ScriptKind::Backup => Script::new(index, with(Admin), backup::run, env),
+            ScriptKind::Archive => Script::new(index, with(Admin), archive::run, env),
             ScriptKind::Tenant => tenant::script(index, env),
             ScriptKind::TreeCaller => Script::new(index, user, tree::call, env),
             ScriptKind::TreePipeline => return Box::new(Pipeline::new(index, user, env)),

@@ -84,7 +84,7 @@ pub fn simulate_tree(seed: u64, trace: bool) -> Result<Run, Violation> {
     world(Env::new(scenario, rng, trace)).run_to_end()
 }
 
-fn draw(rng: &mut SmallRng) -> Scenario {
+pub(crate) fn draw(rng: &mut SmallRng) -> Scenario {
     let usual = Scenario::draw(rng);
     let mut first = Membership::clone(&usual.first);
     let mode = pick(rng, [AutoSplit::Stress, AutoSplit::Stress, AutoSplit::Stress, AutoSplit::On]);
