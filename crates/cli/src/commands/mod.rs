@@ -5,6 +5,7 @@ mod files;
 mod gateway;
 mod import;
 mod kv;
+mod past;
 mod pipe;
 mod split;
 mod stream;

@@ -14,6 +14,7 @@ mod ledger;
 mod machines;
 mod moves;
 mod overload;
+mod past;
 mod places;
 mod power_cuts;
 mod readdressing;

@@ -14,7 +14,8 @@
 //! verifies and replays it, or the `share` of it that one host needs, and `nodes` makes the new data folders. `generations` checks the
 //! new cluster's positions, `placement` deals its shards' partitions, and `format_2` and `release_0_1`
 //! convert earlier formats.
-//! `salvage` takes a backup from replicas whose acceptors are gone. An [`archive`] is a backup that goes on growing.
+//! `salvage` takes a backup from replicas whose acceptors are gone. An [`archive`] is a backup that goes on growing,
+//! and a [`Past`] is part of either in memory.
 
 pub mod archive;
 mod attempt;
@@ -26,6 +27,7 @@ mod lazy_sync;
 mod manifest;
 mod moves;
 mod nodes;
+mod past;
 mod place;
 mod placement;
 mod release_0_1;
@@ -48,6 +50,7 @@ pub use generations::{
 };
 pub use manifest::{Manifest, Uneven};
 pub use nodes::{Placeholder, check_made_for, check_vacant, is_unfinished, restore};
+pub use past::Past;
 pub use place::Place;
 pub use restore::{Disputed, Replay, Replayed, check, check_volumes, verify};
 pub use salvage::{Extent, Salvage, Salvaged, salvage, salvage_if};
@@ -183,6 +186,11 @@ pub enum Error {
          another backup, or accept the new state with --ignore-state-hash"
     )]
     UnprovenEffects(ShardId),
+    #[error(
+        "{0} is uneven or of release 0.1, so only a restore can make one state of it; restore it, and \
+         use that cluster"
+    )]
+    NotOneMoment(String),
     #[error(transparent)]
     Archive(#[from] archive::ArchiveError),
     #[error(transparent)]

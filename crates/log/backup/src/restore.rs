@@ -134,13 +134,19 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
         folders.into_iter().map(|(shard, folder)| (shard, syncer.adopt(folder))).collect(),
         scratch.folder("packs")?,
     );
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let (recipients, lanes) =
-        (recipients.on_threads(cores), MOST_LANES.min(LANES_PER_CORE * cores));
+    let (recipients, lanes) = (recipients.on_threads(cores()), lanes_for_cores());
     let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };
     let replayed = replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await?;
     syncer.finish()?;
     Ok(replayed)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+pub(crate) fn lanes_for_cores() -> usize {
+    MOST_LANES.min(LANES_PER_CORE * cores())
 }
 
 /// Does all that a restore to `S` does with the backup, and keeps nothing. It holds one shard at a
@@ -221,28 +227,16 @@ impl Replay<'_> {
         let is_partial = share.len() < manifest.shards.len();
         self.progress.inc_length(share.iter().map(|copy| copy.size_bytes()).sum());
         for copy in &share {
-            let files = scratch.folder(&copy.shard.to_string())?;
-            let source_shard = load::<S, F>(self, copy, files.clone()).await?;
-            let at = source_shard.global();
-            let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
-            check_whole(place, manifest, owners, copy.shard, at.slot())?;
-            if manifest.timeline().is_some() && at.epoch() != manifest.membership().epoch {
-                return Err(incoherent(place, format!("lacks the record of epoch {}", at.epoch())));
-            }
+            let (at, snapshots) = self.shard::<S, F>(copy, scratch).await?;
             // The share was chosen by the manifest's placement, and this one is the log's.
             let is_in_share = |shard: &ShardId| share.iter().any(|copy| copy.shard == *shard);
-            if is_partial && !owners_of(owners, |id| recipients.wants(id)).iter().all(is_in_share) {
+            let owners = || owners_of(&at.placement().map, |id| recipients.wants(id));
+            if is_partial && !owners().iter().all(is_in_share) {
                 return Err(incoherent(place, "has another placement than its manifest".into()));
             }
-            let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
-            let snapshots =
-                source_shard.snapshots(owners).ok_or_else(lacking)?.map(&mut reconciled);
+            let snapshots = snapshots.into_iter().map(&mut reconciled);
             let snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
             undecided.extend(snapshots.iter().flat_map(Snapshot::undecided));
-            // Each partition is then freed by the thread that writes it.
-            drop(source_shard);
-            // The old shard's files go first, to make room for the staged ones.
-            files.list()?.iter().try_for_each(|name| files.remove(name))?;
             recipients.give(snapshots)?;
             global = global.into_iter().chain([at]).max_by_key(GlobalState::slot);
         }
@@ -260,6 +254,29 @@ impl Replay<'_> {
         recipients.finish(global, manifest.slot)?;
         let disputed = repairs.map(Repairs::into_report).unwrap_or_default();
         Ok(Replayed { disputed, last_position, undecided, is_partial })
+    }
+
+    /// Replays one shard, and returns its global state and the partitions that it owns. Nothing else of it is
+    /// kept, so each partition is freed by the thread that drops it, and `scratch` has room for other files.
+    pub(crate) async fn shard<S: StateMachine, F: Fs>(
+        self,
+        copy: &ShardCopy,
+        scratch: &F,
+    ) -> Result<(GlobalState, Vec<Snapshot<S>>), Error> {
+        let (Replay { place, manifest, .. }, files) =
+            (self, scratch.folder(&copy.shard.to_string())?);
+        let source_shard = load::<S, F>(self, copy, files.clone()).await?;
+        let at = source_shard.global();
+        let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
+        check_whole(place, manifest, owners, copy.shard, at.slot())?;
+        if manifest.timeline().is_some() && at.epoch() != manifest.membership().epoch {
+            return Err(incoherent(place, format!("lacks the record of epoch {}", at.epoch())));
+        }
+        let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
+        let snapshots = source_shard.snapshots(owners).ok_or_else(lacking)?.collect();
+        drop(source_shard);
+        files.list()?.iter().try_for_each(|name| files.remove(name))?;
+        Ok((at, snapshots))
     }
 
     /// Replays an uneven backup beforehand to compare its shards, and once more if they disagree. Gives

@@ -14,6 +14,7 @@ pub mod escape;
 pub mod heap;
 pub mod logging;
 mod machines;
+pub mod moment;
 pub mod mover;
 mod naming;
 pub mod operator;

@@ -28,6 +28,9 @@ pub struct JsonRecord {
     xattrs: Xattrs,
     #[serde(default)]
     target: String,
+    /// What `export --ids` adds. An import gives new IDs.
+    #[serde(default, rename = "id")]
+    _id: u64,
 }
 
 impl JsonRecord {
@@ -54,11 +57,12 @@ pub fn write_record(
     path: &str,
     found: &Attributes,
     details: &Details,
+    has_id: bool,
     to: &mut impl Write,
 ) -> io::Result<()> {
     let Attributes { kind, size, mode, owner, group, mtime_ms, .. } = *found;
     let target = details.target(kind);
-    if details.xattrs.is_empty() && (target.is_some() || details.data.is_empty()) {
+    if !has_id && details.xattrs.is_empty() && (target.is_some() || details.data.is_empty()) {
         let letter = match kind {
             Kind::File => 'f',
             Kind::Directory => 'd',
@@ -74,6 +78,9 @@ pub fn write_record(
         "path": path, "kind": kind, "size": size, "mode": mode, "owner": owner, "group": group,
         "mtime_ms": mtime_ms, "xattrs": json::xattrs(&details.xattrs),
     });
+    if has_id {
+        record["id"] = found.id.into();
+    }
     match target {
         Some(target) => record["target"] = target.into(),
         None => record["data"] = json::bytes(&details.data),

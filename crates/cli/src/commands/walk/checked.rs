@@ -75,7 +75,7 @@ pub async fn print(
         Check::Frozen(slot, _) if last_slot(tree).await == Some(slot) => Ok(()),
         Check::Frozen(_, flaw) | Check::Failed(flaw) => bail!(
             "{flaw}; so this listing may lack entries or repeat them. Run it again, or list a \
-             cluster that was restored from a backup"
+             backup with `export --from`"
         ),
     }
 }

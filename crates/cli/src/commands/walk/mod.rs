@@ -10,13 +10,15 @@ use std::io::{self, BufWriter, Write};
 
 use gridlog_client::{Cluster, Error, Namespace};
 use gridlog_cluster::stock;
-use gridlog_metadata::api::{Attributes, Kind};
+use gridlog_metadata::api::{Attributes, FullEntry, Kind};
+use gridlog_program::moment::Moment;
 use indicatif::HumanBytes;
 
 use self::search::Search;
 use self::walker::{Found, Tree, Walker};
 use super::import::write_record;
-use crate::common::{ConfigPath, Timeout};
+use super::past::PastTree;
+use crate::common::{ConfigPath, Timeout, block_on};
 use crate::escape;
 use crate::session::with_client;
 
@@ -50,11 +52,24 @@ pub enum Command {
     },
     /// Write a tree to standard output, as a listing that `import` reads
     ///
-    /// It has every entry's attributes, data and extended attributes. It has no IDs, versions, leases
+    /// It has every entry's attributes, data and extended attributes. It has no versions, leases
     /// or quotas. Each file that stays in the tree is listed once, at the path that it had at the start.
     /// If that is in doubt, as when a directory is renamed meanwhile, it says so and exits with status 1.
-    /// The listing is not of one moment: `backup` makes a copy that is.
-    Export(Top),
+    /// Only a listing with --from is of one moment.
+    #[command(mut_group("Moment", |group| group.requires("from")))]
+    Export {
+        #[command(flatten)]
+        top: Top,
+        /// List the tree as a backup or an archive has it, and ask no cluster. This needs the memory of
+        /// one shard and of the volume, or for `/` of all shards
+        #[arg(long, value_name = "PLACE")]
+        from: Option<String>,
+        #[command(flatten)]
+        moment: Moment,
+        /// Write every record as JSON, with the entry's ID. An import gives new IDs all the same
+        #[arg(long)]
+        ids: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -66,8 +81,22 @@ pub struct Top {
 }
 
 pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
+    if let Command::Export { top, from: Some(from), moment, ids } = &command {
+        let past = block_on(PastTree::open(from, moment, &top.path))?;
+        let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+        past.walk(&top.path, &mut |path, FullEntry { attributes, details, .. }| {
+            Ok(export(
+                &top.path,
+                &Found { path: path.into(), attributes, details },
+                *ids,
+                &mut out,
+            )?)
+        })?;
+        return Ok(out.flush()?);
+    }
     let cluster: Cluster = config.cluster_of(stock::METADATA)?;
-    let (Command::Find { top, .. } | Command::Du { top, .. } | Command::Export(top)) = &command;
+    let (Command::Find { top, .. } | Command::Du { top, .. } | Command::Export { top, .. }) =
+        &command;
     with_client(&top.timeout, &cluster, async |client| {
         let tree = Tree { files: &client.into(), cluster: &cluster, top: &top.path };
         match &command {
@@ -76,7 +105,9 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
                 list(tree, &|found, out| write_match(&search, found, out)).await
             }
             &Command::Du { human_readable, .. } => du(tree, human_readable).await,
-            Command::Export(_) => list(tree, &|found, out| export(tree.top, found, out)).await,
+            &Command::Export { ids, .. } => {
+                list(tree, &|found, out| export(tree.top, found, ids, out)).await
+            }
         }
     })
 }
@@ -96,7 +127,7 @@ fn write_match(search: &Search, found: &Found, out: &mut impl Write) -> io::Resu
 }
 
 /// Paths are relative to `top`, or to its directory if it is not one.
-fn export(top: &str, found: &Found, out: &mut impl Write) -> io::Result<()> {
+fn export(top: &str, found: &Found, has_ids: bool, out: &mut impl Write) -> io::Result<()> {
     let Found { path, attributes, details } = found;
     let relative = match attributes.kind {
         Kind::File | Kind::Symlink if path == top => top.rsplit('/').next(),
@@ -104,7 +135,7 @@ fn export(top: &str, found: &Found, out: &mut impl Write) -> io::Result<()> {
     };
     match path.as_str() {
         "/" => Ok(()),
-        _ => write_record(relative.unwrap_or_default(), attributes, details, out),
+        _ => write_record(relative.unwrap_or_default(), attributes, details, has_ids, out),
     }
 }
 

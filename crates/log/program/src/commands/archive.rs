@@ -4,14 +4,15 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use chrono::{DateTime, SecondsFormat};
+
 use gridlog_backup::Place;
-use gridlog_backup::archive::{self, Event, Extent, Pace, Task, Timeline, When, Window};
+use gridlog_backup::archive::{self, Event, Extent, Pace, Task, Timeline, Window};
 use gridlog_log_client::Cluster;
-use gridlog_protocol::{ShardId, Slot};
+use gridlog_protocol::ShardId;
 use indicatif::HumanBytes;
 
 use crate::common::{ConfigPath, block_on, eprintln, say, seconds};
+use crate::moment::time;
 use crate::table;
 
 /// An outage fails a request every second, and one line in this time says enough.
@@ -61,32 +62,6 @@ enum Order {
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         keep: Duration,
     },
-}
-
-/// Which moment of an archive to restore.
-#[derive(clap::Args)]
-pub struct Moment {
-    /// The place is an archive, and this is the moment to restore: a time such as
-    /// 2027-01-09T03:00:00Z, or slot:N, or latest
-    #[arg(long, value_name = "WHEN", value_parser = when)]
-    pub at: Option<When>,
-    /// Which timeline to restore, if `archive status` shows several
-    #[arg(long, value_name = "NAME", requires = "at")]
-    pub timeline: Option<String>,
-}
-
-fn when(text: &str) -> Result<When, &'static str> {
-    let slot = || Some(When::Slot(Slot(text.strip_prefix("slot:")?.parse().ok()?)));
-    let time = || DateTime::parse_from_rfc3339(text).ok()?.timestamp_millis().try_into().ok();
-    let when = (text == "latest").then_some(When::Latest).or_else(slot);
-    when.or_else(|| time().map(When::Time))
-        .ok_or("give a time with its zone, such as 2027-01-09T03:00:00Z, or slot:N, or latest")
-}
-
-/// In the form that --at takes.
-pub fn time(since_1970_ms: u64) -> String {
-    let time = DateTime::from_timestamp_millis(since_1970_ms as i64).unwrap_or_default();
-    time.to_rfc3339_opts(SecondsFormat::Millis, true)
 }
 
 pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {

@@ -7,10 +7,10 @@ use gridlog_cluster::{
 };
 use gridlog_protocol::{Membership, Role};
 
-use super::archive::Moment;
 use super::restore::{Backup, Overrides, Use};
 use crate::common::{block_on, say};
 use crate::machines::Machines;
+use crate::moment::Moment;
 use crate::{naming, table};
 
 /// Write the configuration of a cluster on real machines

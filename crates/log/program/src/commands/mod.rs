@@ -2,7 +2,7 @@
 
 mod archive;
 mod audit;
-mod backup;
+pub(crate) mod backup;
 mod certs;
 mod completions;
 mod grid;

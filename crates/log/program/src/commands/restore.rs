@@ -1,8 +1,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
-use gridlog_backup::archive::{Extent, Timeline, When};
+use anyhow::{Context, ensure};
+use gridlog_backup::archive::{Timeline, When};
 use gridlog_backup::{
     Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Placeholder, Replayed,
     Reservation, check_made_for, check_noted, latest_known_generation, verify,
@@ -10,11 +10,11 @@ use gridlog_backup::{
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
 
-use super::archive::{self, Moment};
 use super::backup::{progress, scratch_folder, warn_if_uneven};
 use super::host::members_on;
 use crate::common::{ConfigPath, block_on, eprintln, say};
 use crate::machines::Machines;
+use crate::moment::{Moment, time};
 use crate::{escape, naming};
 
 /// Make a new cluster from a backup
@@ -128,26 +128,13 @@ impl Backup {
         machines: &Machines,
     ) -> anyhow::Result<Backup> {
         let (place, machines) = (Place::new(place)?, machines.clone());
-        let Some(when) = moment.at else {
-            return match Manifest::read(&place).await {
-                Err(Error::NoManifest(_)) if Timeline::names_in(&place).await.is_ok() => bail!(
-                    "{place} is an archive, so give --at to `restore --dir`, `restore --check` or \
-                     `init --restore`"
-                ),
-                manifest => Ok(Backup { manifest: manifest?, place, machines }),
-            };
-        };
-        let extent = if let When::Slot(slot) = when { Extent::From(slot) } else { Extent::Whole };
-        let timeline = Timeline::choose(&place, moment.timeline.as_deref(), extent).await?;
-        timeline.faults.iter().for_each(|fault| eprintln!("warning: {fault}"));
-        if when == When::Latest && purpose == Use::Restore {
-            timeline.check_ended().await?;
+        let manifest = moment.find(&place, purpose == Use::Restore).await?;
+        if moment.at.is_some() {
+            let (slot, time) = (manifest.slot, time(manifest.taken_ms));
+            eprintln!(
+                "Slot {slot} is of {time}. A cluster that is restored from it lacks all later writes."
+            );
         }
-        let manifest = timeline.manifest(timeline.slot_at(when).await?).await?;
-        let (slot, time) = (manifest.slot, archive::time(manifest.taken_ms));
-        eprintln!(
-            "Slot {slot} is of {time}. A cluster that is restored from it lacks all later writes."
-        );
         Ok(Backup { manifest, place, machines })
     }
 

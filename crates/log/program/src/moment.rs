@@ -1,0 +1,58 @@
+//! How a command names one moment of a cluster's past: a plain backup, or an archive and `--at`.
+
+use anyhow::bail;
+use chrono::{DateTime, SecondsFormat};
+use gridlog_backup::archive::{Extent, Timeline, When};
+use gridlog_backup::{Error, Manifest, Place};
+use gridlog_protocol::Slot;
+
+pub use crate::commands::backup::{progress, scratch_folder};
+use crate::common::eprintln;
+
+/// Which moment of an archive is meant.
+#[derive(clap::Args)]
+pub struct Moment {
+    /// The place is an archive, and this is the moment: a time such as 2027-01-09T03:00:00Z, or
+    /// slot:N, or latest
+    #[arg(long, value_name = "WHEN", value_parser = when)]
+    pub at: Option<When>,
+    /// Which timeline is meant, if `archive status` shows several
+    #[arg(long, value_name = "NAME", requires = "at")]
+    pub timeline: Option<String>,
+}
+
+impl Moment {
+    /// Describes the plain backup in `place`, or else this moment of the archive there. With `must_have_ended`,
+    /// `latest` is refused while the archive grows.
+    pub async fn find(&self, place: &Place, must_have_ended: bool) -> anyhow::Result<Manifest> {
+        let Some(when) = self.at else {
+            return match Manifest::read(place).await {
+                Err(Error::NoManifest(_)) if Timeline::names_in(place).await.is_ok() => bail!(
+                    "{place} is an archive, so give --at. For `restore --data`, give it to `init --restore`"
+                ),
+                manifest => Ok(manifest?),
+            };
+        };
+        let extent = if let When::Slot(slot) = when { Extent::From(slot) } else { Extent::Whole };
+        let timeline = Timeline::choose(place, self.timeline.as_deref(), extent).await?;
+        timeline.faults.iter().for_each(|fault| eprintln!("warning: {fault}"));
+        if when == When::Latest && must_have_ended {
+            timeline.check_ended().await?;
+        }
+        Ok(timeline.manifest(timeline.slot_at(when).await?).await?)
+    }
+}
+
+fn when(text: &str) -> Result<When, &'static str> {
+    let slot = || Some(When::Slot(Slot(text.strip_prefix("slot:")?.parse().ok()?)));
+    let time = || DateTime::parse_from_rfc3339(text).ok()?.timestamp_millis().try_into().ok();
+    let when = (text == "latest").then_some(When::Latest).or_else(slot);
+    when.or_else(|| time().map(When::Time))
+        .ok_or("give a time with its zone, such as 2027-01-09T03:00:00Z, or slot:N, or latest")
+}
+
+/// In the form that --at takes.
+pub fn time(since_1970_ms: u64) -> String {
+    let time = DateTime::from_timestamp_millis(since_1970_ms as i64).unwrap_or_default();
+    time.to_rfc3339_opts(SecondsFormat::Millis, true)
+}
