@@ -7,6 +7,7 @@ mod import;
 mod kv;
 mod past;
 mod pipe;
+mod rollback;
 mod split;
 mod stream;
 mod volume;
@@ -29,6 +30,7 @@ pub enum Command {
     Pipe(pipe::Args),
     Watch(watch::Args),
     Import(import::Args),
+    Rollback(rollback::Args),
     Volume(volume::Args),
     Split(split::Args),
     Stream(stream::Args),
@@ -50,6 +52,7 @@ impl Commands for Command {
             Command::Pipe(args) => pipe::run(args, config),
             Command::Watch(args) => watch::run(args, config),
             Command::Import(args) => import::run(args, config),
+            Command::Rollback(args) => rollback::run(args, config),
             Command::Volume(args) => volume::run(args, config),
             Command::Split(args) => split::run(args, config),
             Command::Stream(args) => stream::run(args, config),

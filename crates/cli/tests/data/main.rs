@@ -19,6 +19,7 @@ mod places;
 mod power_cuts;
 mod readdressing;
 mod refusals;
+mod rollback;
 mod routing;
 mod salvage;
 mod seeds;
