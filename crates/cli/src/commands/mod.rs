@@ -7,6 +7,7 @@ mod import;
 mod kv;
 mod past;
 mod pipe;
+mod remains;
 mod rollback;
 mod split;
 mod stream;
@@ -31,6 +32,7 @@ pub enum Command {
     Watch(watch::Args),
     Import(import::Args),
     Rollback(rollback::Args),
+    Remains(remains::Args),
     Volume(volume::Args),
     Split(split::Args),
     Stream(stream::Args),
@@ -53,6 +55,7 @@ impl Commands for Command {
             Command::Watch(args) => watch::run(args, config),
             Command::Import(args) => import::run(args, config),
             Command::Rollback(args) => rollback::run(args, config),
+            Command::Remains(args) => remains::run(args, config),
             Command::Volume(args) => volume::run(args, config),
             Command::Split(args) => split::run(args, config),
             Command::Stream(args) => stream::run(args, config),

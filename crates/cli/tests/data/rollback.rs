@@ -106,6 +106,33 @@ async fn any_history_is_undone_through_the_trash_and_so_is_the_rollback() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn under_a_floor_so_are_permanent_deletes_and_overwrites() {
+    check_random_histories("collect on VOLUME --overwrites --floor 1h", true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_remains_of_each_volume_are_shown_and_a_restore_warns_of_a_floor_that_is_too_low() {
+    let site = acme().await;
+    run_all(
+        &site,
+        &["mkdir /w", "collect on /v --floor 1h", "collect on /w", "backup --to tuesday"],
+    );
+    run_all(&site, &["rm /v/outside", "rm -r --permanent /v/photos"]);
+    assert_eq!(site.run("collect list /v"), "");
+    assert_eq!(site.run("remains --metrics remains.prom").lines().count(), 2);
+    let metrics = std::fs::read_to_string(site.dir.path().join("remains.prom")).unwrap();
+    for (name, value) in [("trash_records", 3), ("dead_files", 3), ("dead_floor_seconds", 3600)] {
+        assert!(metrics.contains(&format!("_{name}{{volume=\"v\"}} {value}\n")), "{metrics}");
+    }
+    let said = site.command("restore --from tuesday --check").output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(
+        said.contains("/w collects with a floor of 0 s") && !said.contains("/v collects"),
+        "{said}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_dry_run_changes_nothing_and_a_deleted_top_returns_without_touching_its_neighbours() {
     let site = acme().await;
     let then = listing(&site, "/v/photos");

@@ -40,6 +40,7 @@ pub fn route(table: &Table, op: Op<'_>, needs: &Needs) -> Route {
             entry_owner(table, to)
         }
         Op::Undelete { to, .. } => partition_of(to),
+        Op::Revive { row, .. } => row.queue,
         // It asks for holders only if it must make the volume.
         Op::MakeAll { .. } if !needs.holders.is_empty() => ROOT_PARTITION,
         Op::Transfer { to, .. } => to,

@@ -79,6 +79,10 @@ impl<S: StateMachine> Past<S> {
         self.log_ms
     }
 
+    pub fn last_position(&self) -> Position {
+        self.last_position
+    }
+
     /// Whether the command at this position had yet to take effect.
     pub fn is_before(&self, position: Position) -> bool {
         let mut undecided = self.undecided.range(..=position);

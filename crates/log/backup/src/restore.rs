@@ -6,6 +6,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -51,6 +52,8 @@ pub struct Replayed {
     pub undecided: BTreeMap<Position, u32>,
     /// Whether some shards were not replayed, so that `undecided` may lack theirs.
     pub is_partial: bool,
+    /// What the state machine says of a restore of so old a state.
+    pub warnings: Vec<String>,
 }
 
 /// Says which format a part should have.
@@ -223,6 +226,8 @@ impl Replay<'_> {
             snapshot
         };
         let (mut unfinished, mut undecided) = (Unfinished::default(), BTreeMap::new());
+        let taken = UNIX_EPOCH + Duration::from_millis(manifest.taken_ms);
+        let (age, mut warnings) = (taken.elapsed().unwrap_or_default(), Vec::new());
         let share = manifest.share(|id| recipients.wants(id));
         let is_partial = share.len() < manifest.shards.len();
         self.progress.inc_length(share.iter().map(|copy| copy.size_bytes()).sum());
@@ -235,7 +240,9 @@ impl Replay<'_> {
                 return Err(incoherent(place, "has another placement than its manifest".into()));
             }
             let snapshots = snapshots.into_iter().map(&mut reconciled);
-            let snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
+            let mut snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
+            let warn = |it: &mut Snapshot<S>| (S::PARTS.restoring.warnings)(it.machine_mut(), age);
+            warnings.extend(snapshots.iter_mut().flat_map(warn));
             undecided.extend(snapshots.iter().flat_map(Snapshot::undecided));
             recipients.give(snapshots)?;
             global = global.into_iter().chain([at]).max_by_key(GlobalState::slot);
@@ -253,7 +260,7 @@ impl Replay<'_> {
         let last_position = manifest.uneven.is_none().then(|| global.last_position());
         recipients.finish(global, manifest.slot)?;
         let disputed = repairs.map(Repairs::into_report).unwrap_or_default();
-        Ok(Replayed { disputed, last_position, undecided, is_partial })
+        Ok(Replayed { disputed, last_position, undecided, is_partial, warnings })
     }
 
     /// Replays one shard, and returns its global state and the partitions that it owns. Nothing else of it is

@@ -31,3 +31,6 @@ id! {
     /// The unit of execution and of placement: an independent state machine fed by the one log.
     PartitionId(u16)
 }
+
+/// Positions are divided into *generations* of this many. A restored cluster begins in a later one than its original.
+pub const POSITIONS_PER_GENERATION: u64 = 1 << 48;

@@ -113,6 +113,13 @@ pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     number.map(Duration::from_secs_f64).ok_or("give a number of seconds above zero, such as 2.5")
 }
 
+/// Replaces a file of metrics in one step, since a collector may read it at any time.
+pub fn replace_metrics(file: &Path, text: &str) -> anyhow::Result<()> {
+    let draft = file.with_extension("new");
+    let written = std::fs::write(&draft, text).and_then(|()| std::fs::rename(&draft, file));
+    written.map_err(|cause| anyhow::anyhow!("cannot write {}: {cause}", file.display()))
+}
+
 /// Runs a command's asynchronous part on this thread.
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

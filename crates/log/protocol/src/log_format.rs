@@ -124,7 +124,7 @@ pub const REPORT_LIFETIME_MS: u64 = 10_000;
 pub const LINGER: Duration = Duration::from_secs(15 * 60);
 /// The size of a [`Generation`](crate::Generation). It lasts almost nine years at a million
 /// positions a second, and 32 of them fit below 2^53.
-pub const POSITIONS_PER_GENERATION: u64 = 1 << 48;
+pub use gridlog_machine::POSITIONS_PER_GENERATION;
 
 #[cfg(test)]
 mod tests {

@@ -4,7 +4,8 @@ The example store writes and collects while the runbooks "A tenant wants yesterd
 run as they stand, but for the time. Meanwhile the volume is split and merged all the time, and moves between shards. A
 first rollback is killed. Once the writers have stopped, one more must give yesterday's files.
 
-With EXPIRY=1 the trash keeps nothing for long, so some files cannot return. The rest must still have their contents.
+With EXPIRY=1 the trash and the floor keep nothing for long, so files reach the collectors during the rollbacks, and
+some cannot return. The rest must still have their contents.
 CONTROL=1 has no writers beside the rollbacks.
 """
 
@@ -33,7 +34,7 @@ def abuse(store):
     store.files.mkdir(folder, parents=True)
     match random.randrange(20):
         case 0:
-            store.files.delete(folder, recursive=True)
+            store.files.delete(folder, recursive=True, permanent=random.random() < 0.5)
         case 1 | 2 | 3:
             store.files.rename(path, other, replace=True)
         case 4 | 5:
@@ -81,6 +82,7 @@ def scenario():
         time.sleep(0.1)
         if EXPIRY:
             cluster.run("trash", "set", "/acme", "--keep", 2)
+            cluster.run("collect", "on", "/acme", "--floor", "3s")
 
         stop_writing, stop_collecting = threading.Event(), threading.Event()
         writers = [keep(lambda: abuse(store), stop_writing) for _ in range(2)]
@@ -107,6 +109,7 @@ def scenario():
         follow(cluster, audit, cluster.dir)
 
         cluster.run("trash", "set", "/acme", "--keep", 0)
+        cluster.run("collect", "on", "/acme", "--floor", "0s")
         wait_for(60, lambda: not cluster.run("ls", "/acme/.uploads"), "the uploads were not dropped")
         today = files_in(cluster.run("export", "/acme", "--ids"))
 

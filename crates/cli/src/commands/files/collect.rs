@@ -14,6 +14,10 @@ pub enum CollectCommand {
         /// Also report the former data of each file that is given other data
         #[arg(long)]
         overwrites: bool,
+        /// Report nothing until it has been dead for this long, such as 48h. Until then `rollback` can
+        /// bring it back, and it takes memory [default: the floor that the volume has, or none]
+        #[arg(long, value_name = "TIME", value_parser = floor_s)]
+        floor: Option<u32>,
     },
     /// Stop that, once all that has been deleted has been collected
     Off {
@@ -43,11 +47,19 @@ pub enum CollectCommand {
     },
 }
 
+fn floor_s(text: &str) -> Result<u32, &'static str> {
+    let time = humantime::parse_duration(text).ok().filter(|it| it.subsec_nanos() == 0);
+    time.and_then(|it| it.as_secs().try_into().ok())
+        .ok_or("give whole seconds with a unit, such as 48h")
+}
+
 impl CollectCommand {
     pub fn op(&self) -> (Op<'_>, &Timeout) {
         match *self {
-            CollectCommand::On { ref target, overwrites } => {
-                let collection = Some(Collection::with_overwrites(overwrites));
+            CollectCommand::On { ref target, overwrites: has_overwrites, floor } => {
+                let with_floor =
+                    floor.map(|floor_s| Collection::WithFloor { has_overwrites, floor_s });
+                let collection = with_floor.or(Some(Collection::with_overwrites(has_overwrites)));
                 target.with(|path| Op::CollectSet { path, collection })
             }
             CollectCommand::Off { ref target, force: true } => {

@@ -28,8 +28,9 @@ use crate::{errors, escape};
 
 /// Make a directory or a volume as it was in a backup, or at a moment of an archive
 ///
-/// Entries return from the volume's trash with their IDs, and newer ones go to the trash. It is not
-/// atomic, and may be run again. It names whatever is not as it was, and then exits with status 1.
+/// Entries return with their IDs, from the volume's trash or from its dead files that are younger than
+/// its floor. Newer ones go to the trash. It is not atomic,
+/// and may be run again. It names whatever is not as it was, and then exits with status 1.
 /// Leases do not return, and quotas stay as they are.
 #[derive(clap::Args)]
 pub struct Args {
@@ -76,14 +77,17 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
              told to erase the former contents"
         );
         let top_id = past.children(ANCHOR).next().context("the past has no top")?;
-        let (in_trash, stand_ins, obstacles, settled) = Default::default();
+        let (in_trash, dead, stand_ins, obstacles, settled) = Default::default();
         let plan = Plan {
             present: Tree::below(&past.path(ANCHOR)),
             past,
+            since: then.past.last_position().0,
             is_new: &|id| then.past.is_before(Position(id)),
             assumes_contents: args.assume_contents,
             aside_prefix: format!(".rollback-{top_id}-"),
+            keeps_overwritten: false,
             in_trash,
+            dead,
             stand_ins,
             obstacles,
             settled,

@@ -5,7 +5,7 @@
 //! leaves a name until what belongs there is at hand.
 
 use foldhash::{HashMap, HashSet};
-use gridlog_metadata::api::{self, Attributes, FullEntry, Kind};
+use gridlog_metadata::api::{self, Attributes, DeadFile, DeadRow, FullEntry, Kind};
 
 use super::tree::{ANCHOR, Tree};
 
@@ -61,6 +61,12 @@ pub struct Plan<'a> {
     /// The subtree as it was read, with the rollback's own writes.
     pub present: Tree,
     pub in_trash: HashSet<u64>,
+    /// The rows of the past's files that no collector has heard of yet.
+    pub dead: HashMap<u64, Vec<(DeadRow, DeadFile)>>,
+    /// Whether the data that a write replaces can be revived for a while.
+    pub keeps_overwritten: bool,
+    /// The moment's last position.
+    pub since: u64,
     /// Whether an ID was given out after the moment.
     pub is_new: &'a dyn Fn(u64) -> bool,
     /// Whether a file may be given its former data by a plain write.
@@ -100,8 +106,17 @@ impl Plan<'_> {
     }
 
     pub fn lacks_files(&self) -> bool {
-        let is_at_hand = |id| self.present.contains(id) || self.in_trash.contains(&id);
-        self.past.ids().any(|id| self.past.kind(id) == Kind::File && !is_at_hand(id))
+        self.past.ids().any(|id| self.past.kind(id) == Kind::File && !self.is_at_hand(id))
+    }
+
+    pub fn is_at_hand(&self, id: u64) -> bool {
+        self.present.contains(id) || self.in_trash.contains(&id) || self.row_of(id, None).is_some()
+    }
+
+    /// The row of the file's death, or with `data` that of its loss of that data.
+    fn row_of(&self, id: u64, data: Option<&[u8]>) -> Option<usize> {
+        let is_meant = |it: &DeadFile| it.is_overwrite.then_some(&it.details.data[..]) == data;
+        self.dead.get(&id)?.iter().rposition(|(_, file)| is_meant(file))
     }
 
     /// The next writes for the `waiting` entries, each with the entry that it is for. They may be sent at once.
@@ -152,7 +167,11 @@ impl Plan<'_> {
             }
             _ if self.present.contains(id) => Write::Move { id, to },
             _ if self.in_trash.contains(&id) => Write::Undelete { id, to },
-            _ if entry.attributes.kind == Kind::File => return Err(Obstacle::Gone),
+            _ if entry.attributes.kind == Kind::File => Write::Revive {
+                id,
+                row: self.row_of(id, None).ok_or(Obstacle::Gone)?,
+                to: Some(to),
+            },
             Some(other)
                 if (self.is_new)(other) && can_stand_for(self.present.get(other), entry) =>
             {
@@ -174,10 +193,17 @@ impl Plan<'_> {
             }
             let has_other_data =
                 old.attributes.kind == Kind::File && old.details.data != now.details.data;
-            if has_other_data && !self.assumes_contents {
-                self.obstacles.insert(past, Obstacle::OtherData);
-            } else {
-                writes.push((past, Write::Update { id, past }));
+            // A file without data had no contents that could have been erased.
+            let is_safe =
+                self.assumes_contents || self.keeps_overwritten && old.details.data.is_empty();
+            match self.row_of(id, Some(&old.details.data)) {
+                Some(row) if has_other_data => {
+                    writes.push((past, Write::Revive { id, row, to: None }))
+                }
+                None if has_other_data && !is_safe => {
+                    _ = self.obstacles.insert(past, Obstacle::OtherData)
+                }
+                _ => writes.push((past, Write::Update { id, past })),
             }
         }
         writes
@@ -215,7 +241,7 @@ impl Plan<'_> {
             self.present.insert(directory, FullEntry { name, ..entry });
         };
         match (write, entry) {
-            (Write::Undelete { id, to }, Some(entry)) => {
+            (Write::Undelete { id, to } | Write::Revive { id, to: Some(to), .. }, Some(entry)) => {
                 self.in_trash.remove(&id);
                 put(to, entry);
             }
@@ -223,7 +249,7 @@ impl Plan<'_> {
                 self.stand_ins.insert(past, entry.attributes.id);
                 put(to, entry);
             }
-            (Write::Update { id, .. }, Some(entry)) => {
+            (Write::Update { id, .. } | Write::Revive { id, to: None, .. }, Some(entry)) => {
                 let (directory, FullEntry { name, .. }) = self.present.take(id);
                 self.present.insert(directory, FullEntry { name, ..entry });
             }

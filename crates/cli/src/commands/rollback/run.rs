@@ -6,8 +6,8 @@ use std::io::{self, BufWriter, Stdout, Write as _};
 use anyhow::ensure;
 use foldhash::HashMap;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use gridlog_client::{Cluster, Error, Namespace};
-use gridlog_metadata::api::Error::{NoSpace, NotADirectory, NotFound, QuotaExceeded};
+use gridlog_client::{Cluster, Error, Failure, Namespace};
+use gridlog_metadata::api::Error::{Invalid, NoSpace, NotADirectory, NotFound, QuotaExceeded};
 use gridlog_metadata::api::{FullEntry, Kind, Op, TrashEntry, volume_of};
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -15,6 +15,7 @@ use super::plan::{Obstacle, Plan, Write};
 use super::send::{pretend, send};
 use super::tree::ANCHOR;
 use crate::commands::past::join;
+use crate::commands::remains;
 use crate::common::eprintln;
 use crate::{errors, escape};
 
@@ -56,6 +57,7 @@ impl<'a> Run<'a> {
         self.check_trash().await?;
         self.read_top().await?;
         let directories = self.read_trash().await?;
+        self.read_dead_files().await.map_err(|it| self.explain(it, &self.volume))?;
         self.open_deleted_directories(directories).await?;
         loop {
             let mut waiting = Vec::from_iter(self.plan.past.children(ANCHOR));
@@ -171,6 +173,24 @@ impl<'a> Run<'a> {
         Ok(directories)
     }
 
+    async fn read_dead_files(&mut self) -> Result<(), Error> {
+        let mut pages = remains::queues_of(self.files, &self.volume, self.plan.since).await?;
+        while let Some(from) = pages.pop() {
+            let page = match remains::page(self.files, &self.volume, from, u32::MAX).await {
+                // A tenant may roll its own volume back through the trash, and an old cluster has no floor.
+                Err(Error::Failed(Failure::Denied) | Error::Rejected(Invalid)) => return Ok(()),
+                page => page?,
+            };
+            let Some(collection) = page.collection.filter(|it| it.floor_s() > 0) else { continue };
+            self.plan.keeps_overwritten = collection.has_overwrites();
+            pages.extend(page.next);
+            for row in page.young.into_iter().filter(|(row, _)| self.plan.past.contains(row.id)) {
+                self.plan.dead.entry(row.0.id).or_default().push(row);
+            }
+        }
+        Ok(())
+    }
+
     /// The trash does not show what is below a deleted directory, so those that may matter return first.
     async fn open_deleted_directories(&mut self, deleted: Vec<TrashEntry>) -> anyhow::Result<()> {
         let (old, mut others): (Vec<_>, _) =
@@ -202,9 +222,9 @@ impl<'a> Run<'a> {
         }
         // A dry run assumes that each has all its old entries that are nowhere else.
         while let Some(id) = opened.pop() {
-            let Plan { past, in_trash, .. } = &self.plan;
-            let entries = past.children(id).filter(|it| !in_trash.contains(it));
-            opened.extend(self.add(id, entries.map(|it| past.get(it).clone()).collect()));
+            let entries = self.plan.past.children(id).filter(|&it| !self.plan.is_at_hand(it));
+            let entries = entries.map(|it| self.plan.past.get(it).clone()).collect();
+            opened.extend(self.add(id, entries));
         }
         Ok(())
     }
@@ -260,6 +280,7 @@ impl<'a> Run<'a> {
         let Plan { past, present, .. } = &self.plan;
         let verb = match *write {
             Write::Undelete { .. } => "undelete",
+            Write::Revive { .. } => "revive",
             Write::Make { .. } => "make",
             Write::Move { .. } | Write::Exchange { .. } => "move",
             Write::Update { .. } => "set",

@@ -50,6 +50,17 @@ pub async fn send(
             let version = files.update(&path(id), fields_of(old, &xattrs), guard(id)).await?;
             return Ok(Some(renumbered(old, id, version)));
         }
+        Write::Revive { id, row, ref to } => {
+            let (new, now) = (&revived(plan, id, row), to.is_none().then(|| plan.present.get(id)));
+            let (path, xattrs) =
+                (&to.as_ref().map_or_else(|| path(id), path_of), xattrs_for(new, now));
+            let (row, if_version) = (plan.dead[&id][row].0, now.map(|it| it.attributes.version));
+            let op = Op::Revive { path, row, fields: fields_of(new, &xattrs), if_version };
+            let Answer::Changed { version } = files.execute(op).await? else {
+                return Err(Error::Unreadable);
+            };
+            return Ok(Some(renumbered(new, id, version)));
+        }
     };
     Ok(None)
 }
@@ -60,8 +71,18 @@ pub fn pretend(plan: &Plan<'_>, write: &Write, unused_id: u64) -> Option<FullEnt
         Write::Undelete { id, .. } => Some(plan.past.get(id).clone()),
         Write::Make { past, .. } => Some(renumbered(plan.past.get(past), unused_id, unused_id)),
         Write::Update { id, past } => Some(renumbered(plan.past.get(past), id, id)),
+        Write::Revive { id, row, .. } => Some(revived(plan, id, row)),
         Write::Move { .. } | Write::Exchange { .. } | Write::Delete { .. } => None,
     }
+}
+
+/// The file as it was in the past. One that died with other data keeps that, and what may describe it.
+fn revived(plan: &Plan<'_>, id: u64, row: usize) -> FullEntry {
+    let (mut entry, (_, dead)) = (plan.past.get(id).clone(), &plan.dead[&id][row]);
+    if dead.details.data != entry.details.data {
+        (entry.attributes.size, entry.details) = (dead.size, dead.details.clone());
+    }
+    entry
 }
 
 async fn stat(files: &Namespace, path: &str, id: u64) -> Result<FullEntry, Error> {

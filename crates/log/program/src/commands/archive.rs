@@ -1,9 +1,9 @@
 use std::cell::Cell;
-use std::fs;
+
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 
 use gridlog_backup::Place;
 use gridlog_backup::archive::{self, Event, Extent, Pace, Task, Timeline, Window};
@@ -11,7 +11,7 @@ use gridlog_log_client::Cluster;
 use gridlog_protocol::ShardId;
 use indicatif::HumanBytes;
 
-use crate::common::{ConfigPath, block_on, eprintln, say, seconds};
+use crate::common::{ConfigPath, block_on, eprintln, replace_metrics, say, seconds};
 use crate::moment::time;
 use crate::table;
 
@@ -183,9 +183,7 @@ fn write_metrics(file: &Path, timeline: Option<&Timeline>) -> anyhow::Result<()>
          gridlog_archive_damaged_objects {}\n",
         timeline.map_or(0, |it| it.faults.len())
     );
-    let draft = file.with_extension("new");
-    let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, file));
-    written.with_context(|| format!("cannot write {}", file.display()))
+    replace_metrics(file, &text)
 }
 
 async fn prune(place: &Place, keep: Duration) -> anyhow::Result<()> {

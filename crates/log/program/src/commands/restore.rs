@@ -4,8 +4,8 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use gridlog_backup::archive::{Timeline, When};
 use gridlog_backup::{
-    Disputed, Error, GenerationChoice, Grounds, Manifest, Place, Placeholder, Replayed,
-    Reservation, check_made_for, check_noted, latest_known_generation, verify,
+    Error, GenerationChoice, Grounds, Manifest, Place, Placeholder, Replayed, Reservation,
+    check_made_for, check_noted, latest_known_generation, verify,
 };
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
@@ -290,7 +290,7 @@ impl Backup {
         if replayed.last_position.is_some_and(|last| last.0 + 1 < first_new.0) {
             print_lost_ids(&replayed, &format!("to {}", first_new.0 - 1))?;
         }
-        warn_of_disputes(replayed.disputed)
+        warn_of(replayed)
     }
 
     async fn check(&self) -> anyhow::Result<()> {
@@ -311,7 +311,7 @@ impl Backup {
         let checked = (machine.check)(place, manifest, scratch.path(), bar).await;
         let replayed = checked.with_context(failed)?;
         print_lost_ids(&replayed, "until the new cluster's generation begins")?;
-        warn_of_disputes(replayed.disputed)?;
+        warn_of(replayed)?;
         Ok(say!("{place} is a whole backup of slot {}", manifest.slot)?)
     }
 }
@@ -329,7 +329,8 @@ fn print_lost_ids(replayed: &Replayed, end: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn warn_of_disputes(disputed: Disputed) -> anyhow::Result<()> {
+fn warn_of(Replayed { disputed, warnings, .. }: Replayed) -> anyhow::Result<()> {
+    warnings.iter().for_each(|it| eprintln!("warning: {}", escape::line(it)));
     for repair in disputed.repairs {
         say!("UNEVEN: {}", escape::line(&repair))?;
     }

@@ -6,7 +6,7 @@ use gridlog_machine::feed::{Question, Scope};
 use gridlog_machine::{Route, codec};
 
 use crate::Path;
-use crate::api::{Op, decode_command, partition_of, volume_of};
+use crate::api::{Collection, Op, decode_command, is_about_young_rows, partition_of, volume_of};
 
 /// Whether a client that has `volumes`, or all if that is `None`, may send this encoded request.
 ///
@@ -14,6 +14,7 @@ use crate::api::{Op, decode_command, partition_of, volume_of};
 /// of a command that is in the log.
 pub fn permits(volumes: Option<&BTreeSet<String>>, route: &Route, request: &[u8]) -> bool {
     change_of_limits(request).is_none()
+        && !is_about_young_rows(request)
         && volumes.is_none_or(|volumes| stays_within(volumes, route, request))
 }
 
@@ -56,6 +57,9 @@ pub fn change_of_limits(request: &[u8]) -> Option<String> {
         Op::Remove { path, .. } => format!("delete {path}"),
         Op::RemoveAll { path, .. } => format!("delete {path} and all in it"),
         Op::TrashSet { path, keep_s } => format!("keep the trash of {path} for {keep_s} s"),
+        Op::CollectSet { path, collection: Some(Collection::WithFloor { floor_s, .. }) } => {
+            format!("collect the dead files of {path} after {floor_s} s")
+        }
         Op::CollectSet { path, collection: Some(_) } => format!("collect the dead files of {path}"),
         Op::CollectSet { path, collection: None } => format!("forget the dead files of {path}"),
         _ => return None,

@@ -141,6 +141,7 @@ pub(crate) fn describe(
     to: &mut Vec<u8>,
 ) {
     let (Ok((op, _)), Ok(reply)) = (decode_command(command), decode_reply(result)) else { return };
+    let op = op.as_watched();
     let answer = match reply.without_call() {
         Reply::Ok(answer) => answer,
         Reply::PartlyImported(imported, _) => Answer::Imported(imported),

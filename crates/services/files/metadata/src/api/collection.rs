@@ -20,6 +20,9 @@ pub enum Collection {
     Files,
     /// Those, and the former data of each file that is given other data.
     FilesAndOverwrites,
+    /// Either of those, and no collector hears of a death for `floor_s` of log time. Until then it can be
+    /// [undone](Op::Revive). Setting one of the others keeps the floor that the volume has. Since format 6.
+    WithFloor { has_overwrites: bool, floor_s: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -84,6 +87,24 @@ impl Options {
 impl Collection {
     pub fn with_overwrites(has_overwrites: bool) -> Collection {
         if has_overwrites { Collection::FilesAndOverwrites } else { Collection::Files }
+    }
+
+    pub fn has_overwrites(self) -> bool {
+        matches!(self, Self::FilesAndOverwrites | Self::WithFloor { has_overwrites: true, .. })
+    }
+
+    pub fn floor_s(self) -> u32 {
+        if let Collection::WithFloor { floor_s, .. } = self { floor_s } else { 0 }
+    }
+
+    /// What a volume collects once it is given this in place of `old`. A floor of 0 is stored as none.
+    pub(crate) fn replacing(self, old: Option<Collection>) -> Collection {
+        let has_overwrites = self.has_overwrites();
+        let giver = if let Collection::WithFloor { .. } = self { Some(self) } else { old };
+        match giver.map_or(0, Collection::floor_s) {
+            0 => Collection::with_overwrites(has_overwrites),
+            floor_s => Collection::WithFloor { has_overwrites, floor_s },
+        }
     }
 }
 

@@ -8,6 +8,7 @@ mod general;
 mod layout;
 mod lock_depth;
 mod reply;
+mod revival;
 mod trash;
 mod txn;
 
@@ -22,6 +23,7 @@ pub use self::forcing::*;
 pub use self::general::*;
 pub use self::layout::*;
 pub use self::reply::*;
+pub use self::revival::*;
 pub use self::trash::*;
 pub use self::txn::*;
 use crate::hidden::home_of_trash;
@@ -299,6 +301,19 @@ pub enum Op<'a> {
     /// Asks the home partition who holds the entry `id` in the trash of the volume at `path`. Answers
     /// [`Answer::Holders`].
     TrashHolders { path: &'a str, id: u64 },
+    /// Consumes a row that is younger than its volume's [floor](Collection::WithFloor), or gives
+    /// [`Error::NotFound`]. A dead file returns to the free `path` with its ID. With `if_version` the row is of
+    /// former data, which the file at `path` gets back. `fields` must have the row's data. Answers [`Answer::Changed`].
+    Revive {
+        path: &'a str,
+        row: DeadRow,
+        #[serde(borrow)]
+        fields: Fields<'a>,
+        if_version: Option<u64>,
+    },
+    /// Asks the partition `from.queue` what it keeps of the deleted entries of the volume at `path`, with a page of
+    /// `limit` rows from `from` on. Answers [`Answer::Remains`].
+    Remains { path: &'a str, from: DeadRow, limit: u32 },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -375,6 +390,7 @@ pub enum Answer {
     Dead(DeadPage),
     /// Whether the whole page was still there, and is now forgotten. Otherwise nothing was.
     Forgotten(bool),
+    Remains(Box<Remains>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -465,6 +481,7 @@ impl<'a> Op<'a> {
                 | Op::ListFullPart { .. }
                 | Op::TrashList { .. }
                 | Op::TrashHolders { .. }
+                | Op::Remains { .. }
                 | Op::FindLease { .. }
                 | Op::CollectList { .. }
                 | Op::NeedsReaping
@@ -504,6 +521,8 @@ impl<'a> Op<'a> {
             | Op::RemoveAll { path, .. }
             | Op::RemoveLeased { path, .. }
             | Op::CollectAbandon { path }
+            | Op::Revive { path, .. }
+            | Op::Remains { path, .. }
             | Op::MakeAll { path, .. }
             | Op::TrashSet { path, .. }
             | Op::TrashList { path, .. }
@@ -593,6 +612,7 @@ impl<'a> Op<'a> {
             Op::CollectList { after: Some(receipt), .. } | Op::CollectForget { receipt, .. } => {
                 Some(receipt.queue)
             }
+            Op::Remains { from, .. } => Some(from.queue),
             _ => None,
         }
     }
@@ -603,12 +623,14 @@ impl<'a> Op<'a> {
             return Route::One(queue);
         }
         let (path, home) = (self.path(), partition_of(self.path()));
-        let other = match self.destination() {
-            Some(to) => partition_of(to),
-            None if self.is_copied_to_catalogue() && path.len() == 1 + volume_of(path).len() => {
+        let other = match (self.destination(), self) {
+            (Some(to), _) => partition_of(to),
+            (_, Op::Revive { row, .. }) => row.queue,
+
+            _ if self.is_copied_to_catalogue() && path.len() == 1 + volume_of(path).len() => {
                 ROOT_PARTITION
             }
-            None => home,
+            _ => home,
         };
         if other == home { Route::One(home) } else { Route::two(home, other) }
     }

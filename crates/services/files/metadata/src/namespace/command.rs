@@ -61,6 +61,7 @@ pub fn is_compound(op: &Op<'_>) -> bool {
             | Op::CollectSet { .. }
             | Op::CollectAbandon { .. }
             | Op::Undelete { .. }
+            | Op::Revive { .. }
     )
 }
 
@@ -87,6 +88,12 @@ fn is_in_range(op: &Op<'_>) -> bool {
         }
         Op::CollectForget { path, receipt } => is_volume(path) && receipt.is_in_range(),
         Op::Undelete { id, .. } => id <= MAX_NUMBER,
+        Op::Revive { row, fields, if_version, .. } => {
+            fields.are_in_range() && fit(&[Some(row.position), Some(row.id), if_version])
+        }
+        Op::Remains { path, from, .. } => {
+            is_volume(path) && fit(&[Some(from.position), Some(from.id)])
+        }
         Op::Move { guard, to_guard, .. } | Op::Exchange { guard, to_guard, .. } => {
             guard.is_in_range() && to_guard.is_in_range()
         }

@@ -30,10 +30,12 @@ pub fn governs(at: Moment) -> bool {
     at.format < LogFormat::V5
 }
 
-/// Refuses an operation that did not decode in this format.
+/// Refuses an operation that did not decode in `format`, which may be this one or the next.
 #[inline]
 pub fn check_is_known(format: LogFormat, op: &Op<'_>) -> Result<(), Error> {
-    if op.needs_format_5() && format < LogFormat::V5 { Err(Error::Invalid) } else { Ok(()) }
+    let is_unknown = format < LogFormat::V6 && op.needs_format_6()
+        || format < LogFormat::V5 && op.needs_format_5();
+    if is_unknown { Err(Error::Invalid) } else { Ok(()) }
 }
 
 /// Redirects a command that has its sender's meaning only in format 4.

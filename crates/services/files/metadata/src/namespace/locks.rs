@@ -82,6 +82,11 @@ fn add_steps(compound: &Compound<'_>, locks: &mut Locks) {
                 add_trash_entry(ancestor(step.to, 1), id, locks);
             }
             Op::Undelete { .. } => add_subtree(ancestor(step.path, 1), locks),
+            // The second key keeps other revivals from the row. A `collect_set` locks the whole volume.
+            Op::Revive { row, .. } => {
+                add_subtree(step.path, locks);
+                add_trash_entry(ancestor(step.path, 1), row.id, locks);
+            }
             _ => {
                 add_subtree(step.path, locks);
                 if step.to != step.path {

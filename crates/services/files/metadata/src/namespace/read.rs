@@ -121,6 +121,9 @@ impl Namespace {
                 codec::append(&reply, result);
                 return Ok(());
             }
+            Op::Remains { from, limit, .. } => {
+                Answer::Remains(self.remains(log_ms, path.name(), from, limit)?.into())
+            }
             Op::NeedsReaping => {
                 self.needs_reaper(log_ms).then_some(Answer::Done).ok_or(Error::NotFound)?
             }

@@ -69,7 +69,9 @@ impl Disposal {
     pub fn digest(&self) -> u64 {
         let trashes = self.with_trash.iter().map(|it| xxh3_64(it.as_bytes()));
         let queues = self.collecting.iter();
-        let queues = queues.map(|(name, &it)| xxh3_64_with_seed(name.as_bytes(), 1 + it as u64));
+        let seed =
+            |it: Collection| 1 + u64::from(it.has_overwrites()) + 2 * u64::from(it.floor_s());
+        let queues = queues.map(|(name, &it)| xxh3_64_with_seed(name.as_bytes(), seed(it)));
         trashes.chain(queues).fold(0, u64::wrapping_add)
     }
 }
@@ -177,12 +179,16 @@ impl Namespace {
         Some(expiry_ms(&self.hidden_record(trash)?, &note))
     }
 
-    /// The note of the oldest entry, if that has expired.
-    pub(super) fn first_expired(&self, trash: &str, log_ms: u64) -> Option<Record> {
+    /// The note of the oldest entry. Its `mtime_ms` is the log time of the delete.
+    pub(super) fn oldest_note(&self, trash: &str) -> Option<Record> {
         let directory = self.store.directory(self.store.resolve(Path::of_stored(trash)).ok()?);
-        let first = directory.entries.scan_from(b"q", |_, value| Break(Packed(value).unpack()));
-        let record = self.hidden_record(trash)?;
-        first.break_value().filter(|note| expiry_ms(&record, note) <= log_ms)
+        directory.entries.scan_from(b"q", |_, value| Break(Packed(value).unpack())).break_value()
+    }
+
+    /// The same, if that entry has expired.
+    pub(super) fn first_expired(&self, trash: &str, log_ms: u64) -> Option<Record> {
+        let (note, record) = (self.oldest_note(trash)?, self.hidden_record(trash)?);
+        (expiry_ms(&record, &note) <= log_ms).then_some(note)
     }
 
     /// The log time at which the newest entry of a volume's trash expires. Only the home partition has any.

@@ -73,6 +73,7 @@ impl Service {
         };
         owners.extend(op.route().partitions().iter().filter(|&&id| id == ROOT_PARTITION));
         owners.extend(matches!(op, Op::Undelete { .. }).then(|| partition_of(op.path())));
+        owners.extend(if let Op::Revive { row, .. } = op { Some(row.queue) } else { None });
         let route = Route::many(owners);
         if route.partitions().len() == 1 { Route::One(route.first()) } else { route }
     }

@@ -12,6 +12,7 @@
 //! becomes a holder only in a transaction with the home, which then lists it. One that has nothing left
 //! *retires*: it drops its queue, and tells the home.
 
+mod floor;
 mod queue;
 
 use std::collections::BTreeSet;
@@ -70,7 +71,7 @@ impl Namespace {
             }
             return self.close_queue(volume, actions);
         };
-        self.open_queue(volume, collection);
+        self.open_queue(at, volume, collection.replacing(self.collection_of(volume)));
         if self.partition == partition_of(volume) {
             let holders = self.holders_with_trash(volume);
             holders.into_iter().for_each(|holder| self.add_source(at, volume, holder));
@@ -78,10 +79,12 @@ impl Namespace {
     }
 
     /// It does nothing in a partition that has neither a queue nor a part of the volume.
-    pub(super) fn open_queue(&mut self, volume: &str, collection: Collection) {
+    pub(super) fn open_queue(&mut self, at: Moment, volume: &str, collection: Collection) {
         if self.holds_part_of(volume) || self.collection_of(volume).is_some() {
+            let floor = self.floor_of(volume).filter(|_| collection.floor_s() > 0);
+            let ctime_ms = floor.map_or(0, |old| old.due_before_ms(at.log_ms));
             self.disposal.edit().collecting.insert(volume.into(), collection);
-            let record = Record::blank(Kind::Directory, QUEUE_ID);
+            let record = Record { ctime_ms, ..Record::blank(Kind::Directory, QUEUE_ID) };
             self.set_entry(Path::of_stored(&queue_of(volume)), Some(&record));
         }
     }

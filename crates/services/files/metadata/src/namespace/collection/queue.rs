@@ -24,10 +24,10 @@ use crate::store::{DirectoryId, Names, Packed, Record, StoredDetails};
 const DIGITS: usize = 9;
 
 /// A name that sorts as its key does.
-struct RowName([u8; 2 * DIGITS]);
+pub(super) struct RowName([u8; 2 * DIGITS]);
 
 impl RowName {
-    fn of(key: DeadKey) -> RowName {
+    pub fn of(key: DeadKey) -> RowName {
         let digit = |index: usize| key[index / DIGITS] >> (6 * (DIGITS - 1 - index % DIGITS)) & 63;
         RowName(std::array::from_fn(|index| b'0' + digit(index) as u8))
     }
@@ -38,7 +38,7 @@ impl RowName {
         [number(&name[..DIGITS]), number(&name[DIGITS..])]
     }
 
-    fn as_str(&self) -> &str {
+    pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).expect("its digits are ASCII")
     }
 }
@@ -68,7 +68,7 @@ pub fn overwrites(old: Option<&Record>, new: Option<&Record>) -> bool {
     })
 }
 
-fn dead_file(row: Packed<'_>, log_ms: u64) -> DeadFile {
+pub(super) fn dead_file(row: Packed<'_>, log_ms: u64) -> DeadFile {
     let Record { id, mode, mtime_ms, ctime_ms, .. } = row.unpack();
     let details = codec::decode(row.details()).expect("only sound details are stored");
     let age_ms = log_ms.saturating_sub(ctime_ms);
@@ -103,7 +103,7 @@ impl Namespace {
 
     #[inline]
     pub(in crate::namespace) fn keeps_overwrites(&self, path: &str) -> bool {
-        self.collection_of(path) == Some(Collection::FilesAndOverwrites)
+        self.collection_of(path).is_some_and(Collection::has_overwrites)
     }
 
     /// The queue for the files below a top-level name, if they are collected.
@@ -133,7 +133,7 @@ impl Namespace {
     }
 
     /// Visits the rows from the one at `start`.
-    fn scan_queue<B>(
+    pub(super) fn scan_queue<B>(
         &self,
         volume: &str,
         start: DeadKey,
@@ -164,10 +164,11 @@ impl Namespace {
         if queue == self.partition && !ends_queue {
             let limit = limit.map_or(MAX_PAGE_ENTRIES, |it| it.min(MAX_PAGE_ENTRIES)) as usize;
             let (mut bytes, mut keys, mut is_full) = (0, None, false);
-            let mut digest = PageDigest::of_no_rows(volume);
+            let (mut digest, floor) = (PageDigest::of_no_rows(volume), self.floor_of(volume));
             self.scan_queue(volume, [last[0], last[1] + 1], |last, row| {
                 let file = dead_file(row, log_ms);
-                if file.age_ms / 1000 < min_age_s {
+                if file.age_ms / 1000 < min_age_s || floor.is_some_and(|it| log_ms < it.due_ms(row))
+                {
                     return Break(());
                 }
                 page.entries.push(file);
@@ -260,7 +261,7 @@ mod tests {
             let (queue, at) = (partition_of("v"), Moment::new(Position(9), 1, 0, 0));
             let mut namespace = Namespace::new(queue);
             namespace.set_entry(Path::of_stored("/v"), Some(&Record::blank(Kind::Directory, 1)));
-            namespace.open_queue("v", Collection::Files);
+            namespace.open_queue(at, "v", Collection::Files);
             let files = Vec::from_iter((1..=dead).map(|id| Record::blank(Kind::File, id)));
             namespace.enqueue(at, namespace.queue_for("v").unwrap(), &files, false);
             let (first, last, mut digest) = ([9, 1], [9, dead], PageDigest::of_no_rows("v"));

@@ -43,7 +43,7 @@ impl Namespace {
         strangers.retain(|&(it, volume, _)| self.is_holder(it, volume));
         for (holder, volume, collection) in strangers {
             if partition_of(volume) != self.partition {
-                self.open_queue(volume, collection);
+                self.open_queue(at, volume, collection);
             } else if self.collection_of(volume).is_some() {
                 self.add_source(at, volume, holder);
             }

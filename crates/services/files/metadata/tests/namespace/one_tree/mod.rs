@@ -21,6 +21,7 @@ mod pages;
 mod pauses;
 mod ranges;
 mod renames;
+mod revival;
 mod trash;
 mod txn;
 mod uneven;

@@ -5,7 +5,7 @@ use gridlog_machine::{Actions, Moment, Position};
 use super::judge::{Plan, StepEffect};
 use super::report::directories_bytes;
 use super::{Compound, Step};
-use crate::api::{Error, Fields, Kind, ROOT_PARTITION, partition_of};
+use crate::api::{Error, Fields, Kind, ROOT_PARTITION, partition_of, volume_of};
 use crate::change::Aftermath;
 use crate::hidden::ASIDE;
 use crate::namespace::entry::new_record;
@@ -19,7 +19,7 @@ use crate::store::{DirectoryId, Usage};
 impl StepEffect<'_> {
     fn aftermath(&self, at @ Moment { log_ms, .. }: Moment) -> Aftermath {
         match self {
-            StepEffect::Plain(effect) => effect.aftermath(log_ms),
+            StepEffect::Plain(effect) | StepEffect::Revive(effect, _) => effect.aftermath(log_ms),
             StepEffect::Trash { dropped, replacement } => Aftermath {
                 dropped_id: Some(dropped.moved.source.record.id),
                 ..replacement.as_ref().map(|it| it.aftermath(log_ms)).unwrap_or_default()
@@ -104,6 +104,10 @@ impl Namespace {
                 self.apply_rename(&effect, actions)?;
                 self.remove_notes(trash, id);
                 self.end_leases_below(at, step.to);
+            }
+            StepEffect::Revive(effect, row) => {
+                self.apply_effect(at, effect, None, actions)?;
+                self.consume_row(volume_of(step.path.as_str()), row);
             }
             StepEffect::Bury { .. } => {
                 self.bury(at, step.path, actions);

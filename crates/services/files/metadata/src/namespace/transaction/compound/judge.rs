@@ -5,7 +5,8 @@ use gridlog_machine::{Growth, Moment, PartitionId, Position};
 use super::room::NetGrowth;
 use super::{Compound, Moves, Step};
 use crate::api::{
-    Answer, Collection, Error, Fields, Guard, Op, ROOT_PARTITION, Redirect, Reply, StepAnswer,
+    Answer, Collection, DeadRow, Error, Fields, Guard, Op, ROOT_PARTITION, Redirect, Reply,
+    StepAnswer,
 };
 use crate::namespace::command::Refusal;
 use crate::namespace::entry::{check_entry, check_guard, check_is_expected, check_token};
@@ -45,6 +46,8 @@ pub enum StepEffect<'a> {
     },
     Exchange([Leg<'a>; 2]),
     Undelete(Leg<'a>, u64),
+    /// A write to one entry, which also consumes a row.
+    Revive(Effect<'a>, DeadRow),
     Bury {
         id: u64,
         entries: u64,
@@ -228,6 +231,7 @@ impl<'a> Case<'a> {
             Op::Move { .. } => self.rename(growth),
             Op::Exchange { guard, to_guard, .. } => self.exchange([guard, to_guard], growth),
             Op::Undelete { id, .. } => self.undelete(id, growth),
+            Op::Revive { row, .. } => self.revive(row, growth),
             Op::Remove { guard, .. } | Op::RemoveAll { guard, .. } => self.remove(guard, growth),
             Op::MakeAll { fields, .. } => self.make_all(fields, growth),
             Op::TrashSet { keep_s, .. } => {
@@ -265,7 +269,7 @@ impl<'a> Case<'a> {
     }
 
     fn write_entry(&self, growth: &mut NetGrowth<'a>) -> Verdict<'a> {
-        let (&Step { op, path, .. }, evidence) = (self.step, &self.legs[0]);
+        let (op, path, evidence) = (self.step.op.as_ordinary(), self.step.path, &self.legs[0]);
         let is_update = matches!(op.general(), Op::Update { .. });
         let at = if is_update { Moment { commit: self.at.position, ..self.at } } else { self.at };
         let (effect, answer) = settled(entry::judge(at, op, path, evidence))?;
@@ -404,6 +408,22 @@ impl<'a> Case<'a> {
         }
         let (effect, answer) = self.judge_move(0, growth)?;
         Ok((StepEffect::Undelete(effect.expect("its ends differ"), id), answer))
+    }
+
+    /// Reads do not wait for a transaction, so a collector may list the row after its partition has voted. That is
+    /// why its age is judged here, at the commit point.
+    fn revive(&self, row: DeadRow, growth: &mut NetGrowth<'a>) -> Verdict<'a> {
+        let report = self.whole.reports.iter().find(|(voter, _)| *voter == row.queue);
+        if report.ok_or(Redirect::Misrouted)?.1.expiry_ms <= Some(self.at.log_ms) {
+            return Err(Error::NotFound.into());
+        }
+        let (StepEffect::Plain(Effect::Entry(mut change)), _) = self.write_entry(growth)? else {
+            unreachable!("it is a write to one entry")
+        };
+        let record = change.record.as_mut().expect("it is no delete");
+        record.id = row.id;
+        let answer = Answer::Changed { version: record.version };
+        Ok((StepEffect::Revive(Effect::Entry(change), row), answer))
     }
 
     fn make_all(&self, fields: Fields<'a>, growth: &mut NetGrowth<'a>) -> Verdict<'a> {

@@ -46,7 +46,8 @@ pub struct Report<'a> {
     pub(super) above: Above,
     /// From the owner of a `mkdir` with parents: how many directories of its path exist.
     pub(super) existing_depth: Option<usize>,
-    /// From the home partition: the log time at which the entry to undelete expires.
+    /// From the home partition: the log time at which the entry to undelete expires. For a revival it is
+    /// from the row's partition, and says when the row is due.
     pub(super) expiry_ms: Option<u64>,
     /// From the home partition: a holder of the volume or its trash is needed, and takes no part.
     pub(super) lacks_holders: bool,
@@ -226,7 +227,7 @@ impl Namespace {
                 voter.owns_everything &= self.locate(step.path).is_ok();
             }
             (None, op) => {
-                let keeps_record = matches!(op, Op::Update { .. } | Op::Lease { .. });
+                let keeps_record = matches!(op.as_ordinary(), Op::Update { .. } | Op::Lease { .. });
                 let place =
                     self.state_end((End::Target, step.path), keeps_record, voter, &mut first);
                 voter.owns_everything &= place.is_some() || step.is_check();
@@ -297,6 +298,7 @@ impl Namespace {
     ) {
         match step.op {
             Op::Undelete { id, .. } => report.expiry_ms = self.expiry_of(trash, id),
+            Op::Revive { .. } => report.expiry_ms = self.revivable_until_ms(at, step.op),
             Op::MakeAll { .. } if self.layout.owner(step.path) == Some(self.partition) => {
                 let directories = step.path.names().scan(DirectoryId::ROOT, |parent, name| {
                     *parent = self.store.get(*parent, name)?.contents()?;
