@@ -87,21 +87,28 @@ async fn check_random_histories(setting: &str, is_final: bool) {
             scramble(&site.files, volume, seed + offset, is_final).await;
         }
         site.run(&format!("backup --to {day}"));
-        days.push((day, Vec::from_iter(volumes.iter().map(|it| listing(&site, &it.1)))));
+        days.push(Vec::from_iter(volumes.iter().map(|it| listing(&site, &it.1))));
     }
-    for (day, listings) in days {
-        for ((_, volume), then) in volumes.iter().zip(listings) {
-            assert_ne!(listing(&site, volume), then, "{volume} has not changed");
-            site.run(&format!("rollback {volume} --from {day}"));
-            assert_eq!(listing(&site, volume), then, "{volume} on {day}");
-            assert_eq!(site.run(&format!("rollback {volume} --from {day} --dry-run")), "");
-        }
+    for (index, (_, volume)) in volumes.iter().enumerate() {
+        let [monday, tuesday] = [&days[0][index], &days[1][index]];
+        assert_ne!(monday, tuesday);
+        site.run(&format!("rollback {volume} --from monday"));
+        assert_eq!(listing(&site, volume), *monday, "{volume}");
+        assert_eq!(site.run(&format!("rollback {volume} --from monday --dry-run")), "");
+        // What has just returned is older than Tuesday, and so stays.
+        let said =
+            site.command(&format!("rollback {volume} --from tuesday")).output().unwrap().stderr;
+        let (said, now) = (String::from_utf8(said).unwrap(), listing(&site, volume));
+        assert!(
+            tuesday.iter().all(|it| now.contains(it)) && !said.contains("cannot"),
+            "{volume}: {said}"
+        );
     }
     site.check_replicas_agree().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn any_history_is_undone_through_the_trash_and_so_is_the_rollback() {
+async fn any_history_is_undone_through_the_trash_and_a_second_rollback_brings_it_back() {
     check_random_histories("collect on VOLUME", false).await;
 }
 

@@ -36,6 +36,12 @@ pub enum Write {
         id: u64,
         past: u64,
     },
+    /// Brings back a dead file, or without `to` the former data of a live one. `row` is an index in [`Plan::dead`].
+    Revive {
+        id: u64,
+        row: usize,
+        to: Option<Name>,
+    },
     Delete {
         id: u64,
     },
