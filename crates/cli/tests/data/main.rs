@@ -1,5 +1,6 @@
 //! The change feed, backups, restores and versions, on clusters of real processes.
 
+mod archive;
 mod backup;
 mod bad_votes;
 mod bucket;
@@ -13,10 +14,12 @@ mod ledger;
 mod machines;
 mod moves;
 mod overload;
+mod past;
 mod places;
 mod power_cuts;
 mod readdressing;
 mod refusals;
+mod rollback;
 mod routing;
 mod salvage;
 mod seeds;
