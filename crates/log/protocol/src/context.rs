@@ -77,6 +77,7 @@ pub struct Context {
     pub requests: crate::RequestCounters,
     /// The driver keeps it, if it uses TLS.
     pub introduced: Option<Introduced>,
+    pub beat: crate::Beat,
     pub(crate) gate: Gate,
     pub(crate) later_gate: Option<(LogFormat, Gate)>,
     pub(crate) rng: SmallRng,
@@ -131,6 +132,7 @@ impl Context {
             audit_trail: Default::default(),
             requests: Default::default(),
             introduced: None,
+            beat: Default::default(),
             gate: NO_VOLUMES,
             later_gate: None,
             rng,

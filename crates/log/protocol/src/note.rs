@@ -8,6 +8,7 @@ pub enum Note {
     MessagesSent,
     MessagesReceived,
     MembershipsLearned,
+    RoundsOnTheBeat,
     RequestsDenied,
     MessagesDenied,
     // Batcher

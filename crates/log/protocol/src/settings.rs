@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::memory::Budget;
-use crate::{Cost, price};
+use crate::{Cost, Tempo, price};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
@@ -15,6 +15,8 @@ pub struct Settings {
     pub patience: Duration,
     /// Batches grow so that a batcher or a proxy sends about this many messages a second at most.
     pub messages_per_second: u32,
+    /// How the node [beats](crate::Beat) under load, if it does.
+    pub tempo: Option<Tempo>,
     /// Whether a proxy leader sends a payload out while it asks for the slot. That saves a write two
     /// crossings of the network, and costs the acceptors a message to every replica.
     pub short_path: bool,
@@ -86,6 +88,7 @@ impl Default for Settings {
         Settings {
             patience: Duration::from_millis(100),
             messages_per_second: 20_000,
+            tempo: None,
             short_path: true,
             fan_out: 64,
             quantum: Cost::from_micros(1000),

@@ -30,6 +30,7 @@ pub fn draw_settings(env: &mut Env) -> Settings {
     let other_limit = pick(rng, [TINY_STATE_LIMIT_BYTES, 20_000, u64::MAX]);
     Settings {
         cores: f32::INFINITY,
+        tempo: usual.tempo,
         patience: draw_patience(rng),
         messages_per_second: pick(rng, [500, 2_000, 20_000]),
         short_path: rng.random_bool(0.8) && usual.short_path,

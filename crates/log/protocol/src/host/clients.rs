@@ -57,6 +57,7 @@ impl<R: ReplicaRole> Host<R> {
         while !requests.is_empty() && cost < budget && outcome.is_ok() {
             let (answered_before, unread) = (self.cx.answered_bytes, *requests);
             cost += price::REQUEST;
+            self.cx.beat.count_request();
             outcome = self.take_request(conn, &rights, requests).map(|request| {
                 let Some(request) = request else { return };
                 cost += price::NAMED_PARTITION * listed_partitions(&request);
