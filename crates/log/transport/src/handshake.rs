@@ -10,6 +10,7 @@
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
+use gridlog_protocol::wire::message::Message;
 use gridlog_protocol::{
     ClusterId, Draft, Formats, GenesisHash, LogFormat, MachineId, MachineMismatch, NodeId,
     OtherDraft,
@@ -34,6 +35,13 @@ const TLS_RECORDS: [u8; 2] = [0x16, 0x15];
 pub enum Class {
     Urgent,
     Bulky,
+}
+
+impl Class {
+    #[inline]
+    pub fn of(message: &Message) -> Class {
+        if message.is_bulky() { Class::Bulky } else { Class::Urgent }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

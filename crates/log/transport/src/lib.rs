@@ -12,4 +12,4 @@ pub mod local;
 pub mod names;
 pub mod tls;
 
-pub use endpoint::{Endpoint, Handler, Limits, Traffic, Waker};
+pub use endpoint::{Endpoint, Handler, Limits, Siblings, Traffic, Waker};

@@ -34,7 +34,8 @@ impl Endpoint {
             return self.close(key, Hangup::Hoarding);
         }
         if outbox.is_empty() {
-            self.corking.on_first(key, &mut client.cork, self.clients.len(), self.now);
+            let clients = if self.beat.is_some() { 0 } else { self.clients.len() };
+            self.corking.on_first(key, &mut client.cork, clients, self.now);
             let expected_bytes = if client.cork.is_held { USUAL_CORKED_BYTES } else { 0 };
             outbox.raw().reserve(expected_bytes.max(HEADER_BYTES + responses.len()));
         } else {

@@ -12,7 +12,7 @@ use super::meter::Meter;
 const SHORTEST_GAP: Duration = Duration::from_micros(200);
 const LONGEST_GAP: Duration = Duration::from_micros(800);
 /// Linux lets a thread oversleep by this much.
-const TIMER_SLACK: Duration = Duration::from_micros(50);
+pub const TIMER_SLACK: Duration = Duration::from_micros(50);
 /// With fewer reads in a period, most pauses would save no wakeup.
 const BUSY_READS: u32 = 100;
 /// A few clients that each wait for their last answer would be slowed by every pause.

@@ -6,6 +6,7 @@ mod io_threads;
 mod links;
 mod memory;
 mod rights;
+mod siblings;
 mod strangers;
 mod tenants;
 mod tls;
