@@ -84,6 +84,11 @@ pub struct Tuning {
     /// How much memory a replica gives to changes that are watched. Unset, it is 256 MiB, or a
     /// sixteenth of the memory limit if that is less.
     pub feed_mib: Option<u64>,
+    /// Has `gridlog host` and `gridlog up` run a machine's members in [few processes](Config::processes).
+    /// That saves most of the CPU which their messages take. It is off unless `--servers` made the layout,
+    /// since they then fail together. See `journal/servers.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub share_process: bool,
 }
 
 /// The `[tls]` table.
@@ -284,6 +289,7 @@ impl Default for Tuning {
             memory_limit_mib: None,
             journal_floor_kib: None,
             feed_mib: None,
+            share_process: false,
         }
     }
 }

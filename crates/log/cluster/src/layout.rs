@@ -23,6 +23,12 @@ const MAX_NODES: usize = 10_000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
 #[command(next_help_heading = "Layout", about = None, long_about = None)]
 pub struct Layout {
+    /// So many large servers, each of which runs every role in one process. This takes the least CPU
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(3..=9), conflicts_with_all = ["leaders", "proxies", "grid", "replicas", "unbatchers", "plain"])]
+    pub servers: Option<u16>,
+    /// The cores of each of those, which set its batchers and lanes [default: this machine's, or its share if all are on it]
+    #[arg(long, value_name = "N", requires = "servers", value_parser = value_parser!(u16).range(1..=1024))]
+    pub cores: Option<u16>,
     /// Batchers, which take clients' requests [default: 2]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub batchers: Option<u16>,
@@ -99,6 +105,10 @@ pub enum LayoutError {
     TooFewForSpares(String, u16),
     #[error("{0} copies need as many replicas of each shard; ask for more, or for fewer --copies")]
     TooFewForCopies(usize),
+    #[error(
+        "--servers {0} needs just {0} hosts that name no role, besides spares and sidecars' hosts"
+    )]
+    OtherServers(u16),
 }
 
 impl Layout {
@@ -167,6 +177,10 @@ impl Layout {
     /// Fills in what these flags leave open from `original`, for a cluster that is restored from it.
     /// Nothing carries over if the flags turn the plain layout into the other, or the reverse.
     pub fn or_as_in(&self, original: &Membership) -> Layout {
+        if self.servers.is_some() {
+            let shards = u16::try_from(original.replicas_by_shard().len()).ok();
+            return Layout { shards: self.shards.or(shards), ..self.clone() };
+        }
         let Layout { batchers, leaders, proxies, shards, replicas, unbatchers, sidecars, .. } =
             *self;
         let counts = [batchers, leaders, proxies, shards, replicas, unbatchers, sidecars];
@@ -224,8 +238,8 @@ impl Layout {
             (names, membership.grid.clone(), membership.copies)
         };
         let counts = Layout { machine: None, lanes: None, tls: false, ..self.clone() };
-        let asked = match self.zones {
-            Some(zones) => self.config_on(&self.loopback_hosts(zones), 1).map(|it| it.first),
+        let asked = match self.loopback_hosts() {
+            Some(hosts) => self.config_on(&hosts, 1).map(|it| it.first),
             None => self.membership().map(Into::into),
         };
         let same_nodes = asked.is_ok_and(|asked| outline(&asked) == outline(&config.first));
@@ -239,22 +253,28 @@ impl Layout {
     }
 
     fn nodes(&self, roster: &mut Roster) -> Vec<Vec<NodeId>> {
-        let front: &[Role] = match self.unbatchers {
+        // A server's leader and proxy leader are roles of its acceptor, and its unbatchers of its batchers.
+        let apart = |count: Option<u16>| self.servers.map_or(count, |_| Some(0));
+        let seated: &[Role] = match self.servers {
+            Some(_) => &[Role::Leader, Role::Proxy, Role::Acceptor],
+            None => &[Role::Acceptor],
+        };
+        let front: &[Role] = match apart(self.unbatchers) {
             Some(0) => &[Role::Batcher, Role::Unbatcher],
             _ => &[Role::Batcher],
         };
         roster.add_numbered(self.batchers, front);
-        roster.add_numbered(self.leaders, &[Role::Leader]);
-        roster.add_numbered(self.proxies, &[Role::Proxy]);
-        let columns = self.shape().seat(|column, row| {
-            roster.add(format!("acceptor-{column}-{row}"), &[Role::Acceptor], None)
-        });
+        roster.add_numbered(apart(self.leaders), &[Role::Leader]);
+        roster.add_numbered(apart(self.proxies), &[Role::Proxy]);
+        let columns = self
+            .shape()
+            .seat(|column, row| roster.add(format!("acceptor-{column}-{row}"), seated, None));
         for shard in (0..self.shards.unwrap_or(1)).map(ShardId) {
             for copy in 0..self.replicas() {
                 roster.add(format!("replica-{shard}-{copy}"), &[Role::Replica], Some(shard));
             }
         }
-        roster.add_numbered(self.unbatchers, &[Role::Unbatcher]);
+        roster.add_numbered(apart(self.unbatchers), &[Role::Unbatcher]);
         for index in 0..self.sidecars.unwrap_or(0) {
             roster.add(format!("sidecar-{index}"), &Role::OF_SIDECAR, None);
         }
@@ -280,7 +300,7 @@ impl Layout {
     }
 
     fn shape(&self) -> Shape {
-        self.grid.unwrap_or(DEFAULT_SHAPE)
+        self.grid.or(self.servers.map(|rows| Shape { rows, columns: 1 })).unwrap_or(DEFAULT_SHAPE)
     }
 
     fn write_quorum(&self) -> u16 {
@@ -293,7 +313,9 @@ impl Layout {
 
     /// It takes one more than trimming waits for to go on while one is down.
     pub(crate) fn replicas(&self) -> u16 {
-        self.replicas.unwrap_or(self.copies().max(self.write_quorum()).saturating_add(1))
+        self.replicas
+            .or(self.servers)
+            .unwrap_or(self.copies().max(self.write_quorum()).saturating_add(1))
     }
 }
 

@@ -20,6 +20,8 @@ mod ports;
 mod process;
 mod purchase;
 pub mod resume_records;
+mod servers;
+mod sharing;
 mod sizing;
 mod spelling;
 pub mod stock;
@@ -35,7 +37,8 @@ pub use layout::{Layout, LayoutError, Shape};
 pub use local::{CONFIG_FILE, Changes, LocalCluster, LocalError, is_local};
 pub use ports::{FIRST_EPHEMERAL_PORT, Ports};
 pub use process::{
-    Process, command_for, exit_with_launcher, open_log, raise_file_limit, terminate,
+    Process, Processes, command_for, exit_with_launcher, node_args, open_log, raise_file_limit,
+    terminate,
 };
 pub use purchase::Lot;
 pub use tolerance::{Concentration, Copies, Loss, Tolerance, bad_disks};

@@ -1,5 +1,6 @@
 //! A node's process, which never outlives its launcher.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -73,6 +74,67 @@ impl Drop for Process {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+/// The processes that a launcher has started, each with the names of the members that it runs.
+#[derive(Debug, Default)]
+pub struct Processes(Vec<(Vec<String>, Process)>);
+
+impl Processes {
+    pub fn add(&mut self, names: Vec<String>, process: Process) {
+        self.0.push((names, process));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn position(&self, name: &str) -> Option<usize> {
+        self.0.iter().position(|(names, _)| names.iter().any(|it| it == name))
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Process> {
+        self.position(name).map(|at| &self.0[at].1)
+    }
+
+    pub fn get_mut(&mut self, name: &str) -> Option<&mut Process> {
+        self.position(name).map(|at| &mut self.0[at].1)
+    }
+
+    /// Takes out the process that runs this member, whatever else it runs.
+    pub fn take(&mut self, name: &str) -> Option<Process> {
+        self.position(name).map(|at| self.0.remove(at).1)
+    }
+
+    pub fn take_all(&mut self) -> Vec<Process> {
+        self.0.drain(..).map(|(_, process)| process).collect()
+    }
+
+    /// Forgets the members that have left, in those processes where others stay. They end by themselves.
+    pub fn forget_where_others_stay(&mut self, has_left: impl Fn(&str) -> bool) {
+        for (names, _) in &mut self.0 {
+            if names.iter().any(|it| !has_left(it)) {
+                names.retain(|it| !has_left(it));
+            }
+        }
+    }
+
+    /// Takes out the processes that have exited, and returns their members.
+    pub fn reap(&mut self) -> Vec<(String, ExitStatus)> {
+        let mut exited = Vec::new();
+        self.0.retain_mut(|(names, process)| {
+            let Some(status) = process.exit_status() else { return true };
+            exited.extend(names.drain(..).map(|name| (name, status)));
+            false
+        });
+        exited
+    }
+}
+
+/// The arguments of `gridlog node` that name some members, whose folders are in `parent`.
+pub fn node_args(names: &[String], parent: &Path) -> [OsString; 4] {
+    let data = if let [name] = names { parent.join(name) } else { parent.into() };
+    ["--name".into(), names.join(",").into(), "--data".into(), data.into()]
 }
 
 /// A planned stop of them all: SIGTERM, and SIGKILL if that takes too long.

@@ -16,6 +16,9 @@ const SHAPE: Shape = Shape { rows: 3, columns: 2 };
 impl Layout {
     /// The configuration of a new cluster on `hosts`, whose ports begin at `base_port` on each.
     pub fn config_on(&self, hosts: &[Host], base_port: u16) -> Result<Config, LayoutError> {
+        if let Some(servers) = self.servers {
+            return self.config_on_servers(servers, hosts, base_port);
+        }
         let (working, spare) = set_aside(hosts, self.spares.unwrap_or(0))?;
         let zones = by_zone(&working);
         let is_zoned = are_in_three_zones(&working) && !self.plain;
@@ -63,16 +66,19 @@ impl Layout {
         Layout { replicas, ..self.clone() }
     }
 
-    /// The hosts of `gridlog up --zones`. Zone `z1` has 127.0.1.1, 127.0.1.2 and so on.
-    pub(crate) fn loopback_hosts(&self, zones: u8) -> Vec<Host> {
-        let count = SHAPE.columns.max(self.grid.unwrap_or(SHAPE).columns);
+    /// The hosts of `gridlog up --zones` or `--servers`. Zone `z1` has 127.0.1.1, 127.0.1.2 and so on.
+    pub(crate) fn loopback_hosts(&self) -> Option<Vec<Host>> {
+        let (zones, count) = match self.servers {
+            Some(servers) => (u8::try_from(servers).unwrap_or(u8::MAX), 1),
+            None => (self.zones?, SHAPE.columns.max(self.grid.unwrap_or(SHAPE).columns)),
+        };
         let count = count.saturating_add(self.spares.unwrap_or(0));
         let host = |zone: u8, index: u16| Host {
             name: format!("127.{}.{zone}.{}", index / 250, index % 250 + 1),
             zone: format!("z{zone}"),
             roles: Default::default(),
         };
-        (1..=zones).flat_map(|zone| (0..count).map(move |index| host(zone, index))).collect()
+        Some((1..=zones).flat_map(|zone| (0..count).map(move |index| host(zone, index))).collect())
     }
 }
 
@@ -99,7 +105,7 @@ fn by_zone(hosts: &[Host]) -> BTreeMap<&str, Vec<&Host>> {
 }
 
 /// Divides the hosts into working ones and spares. The spares are each zone's last that name no role.
-fn set_aside(hosts: &[Host], count: u16) -> Result<(Vec<Host>, Vec<Host>), LayoutError> {
+pub(crate) fn set_aside(hosts: &[Host], count: u16) -> Result<(Vec<Host>, Vec<Host>), LayoutError> {
     let mut spare = Vec::new();
     for (zone, all) in by_zone(hosts) {
         let free = Vec::from_iter(all.iter().copied().filter(|host| host.roles.is_empty()));
@@ -112,7 +118,11 @@ fn set_aside(hosts: &[Host], count: u16) -> Result<(Vec<Host>, Vec<Host>), Layou
 }
 
 /// A spare host runs an acceptor without a seat, and a blank node that may become a replica.
-fn add_spares(first: &mut Membership, hosts: &[Host], base_port: u16) -> Result<(), LayoutError> {
+pub(crate) fn add_spares(
+    first: &mut Membership,
+    hosts: &[Host],
+    base_port: u16,
+) -> Result<(), LayoutError> {
     for (index, host) in hosts.iter().enumerate() {
         let kinds = [("acceptor-spare", Some(Role::Acceptor), 1), ("spare", None, 3)];
         for (stem, role, offset) in kinds {

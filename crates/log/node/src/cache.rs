@@ -120,9 +120,9 @@ impl Cache {
         self.send(Update::Location(location));
     }
 
-    /// This blocks, since the process ends next.
-    pub fn set_votes_aside(&self) -> io::Result<()> {
-        reverted::set_aside(self.dir.fs().path())
+    /// The folder stays locked while this is held.
+    pub fn dir(&self) -> Arc<DataDir> {
+        self.dir.clone()
     }
 
     pub fn discard_reverted_votes(&self) {

@@ -99,6 +99,8 @@ pub enum NodeError {
          acceptor will catch up as from an empty disk"
     )]
     Reverted(String),
+    #[error("{name} needs a process of its own, because {reason}")]
+    CannotShare { name: String, reason: &'static str },
     #[error("this spare has been made a replica, so it must start again")]
     GivenAShard,
     #[error(transparent)]
@@ -121,6 +123,14 @@ pub enum NodeError {
         "cannot mark the data folder with the log's new format: {0}; mend the disk or make room"
     )]
     Unmarked(io::Error),
+}
+
+impl NodeError {
+    /// Whether it is no use to start only the member again.
+    pub(crate) fn concerns_the_process(&self) -> bool {
+        use NodeError::{CannotShare, OtherDraft, Outdated, Reverted};
+        matches!(self, Reverted(_) | Outdated(_) | OtherDraft(_) | CannotShare { .. })
+    }
 }
 
 impl From<io::Error> for NodeError {

@@ -6,9 +6,12 @@ use gridlog_protocol::Time;
 use gridlog_protocol::wire::status::ProcessStatus;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::process::Seat;
+
 const BUSY_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Gauges {
+    seat: Seat,
     started: Instant,
     sampled: Instant,
     /// How long each thread had worked by then.
@@ -16,16 +19,20 @@ pub struct Gauges {
 }
 
 impl Gauges {
-    pub fn new(started: Instant) -> Gauges {
-        Gauges { started, sampled: started, worked: Vec::new() }
+    pub fn new(seat: Seat, started: Instant) -> Gauges {
+        Gauges { seat, started, sampled: started, worked: Vec::new() }
     }
 
     pub fn read(&self, status: &mut ProcessStatus) {
         status.version = gridlog_protocol::version();
         status.pid = std::process::id();
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
-        status.cpu_ms = cpu_time(ClockId::ProcessCPUTime).as_millis() as u64;
+        status.cpu_ms = self.cpu_time().as_millis() as u64;
         status.resident_bytes = crate::resident_bytes();
+    }
+
+    fn cpu_time(&self) -> Duration {
+        self.seat.cpu_time(cpu_time(ClockId::ThreadCPUTime), || cpu_time(ClockId::ProcessCPUTime))
     }
 
     /// Once in a while, works out the load of the busiest among the calling thread and the lanes.

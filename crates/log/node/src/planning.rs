@@ -30,7 +30,13 @@ pub fn spawn(planner: Planner, cluster: Cluster, post: Post) -> io::Result<()> {
 
 async fn plan_while_leading(planner: Planner, cluster: Cluster, post: Post) {
     loop {
-        while !leads_after_a_pause(&post).await {}
+        loop {
+            match leads_after_a_pause(&post).await {
+                Some(true) => break,
+                Some(false) => {}
+                None => return,
+            }
+        }
         let to_node = post.clone();
         let publish =
             move |status: &PlannerStatus| to_node.send(News::Planned(Some(status.clone())));
@@ -45,13 +51,14 @@ async fn plan_while_leading(planner: Planner, cluster: Cluster, post: Post) {
 async fn until_deposed(post: &Post) {
     let mut misses = 0;
     while misses < POLLS_BEFORE_STOPPING {
-        misses = if leads_after_a_pause(post).await { 0 } else { misses + 1 };
+        misses = if leads_after_a_pause(post).await == Some(true) { 0 } else { misses + 1 };
     }
 }
 
-async fn leads_after_a_pause(post: &Post) -> bool {
+/// `None` once the node has ended.
+async fn leads_after_a_pause(post: &Post) -> Option<bool> {
     sleep(POLL).await;
     let (observer, snapshot) = oneshot::channel();
     post.send(News::Observe(observer));
-    snapshot.await.is_ok_and(|it| it.status.leader.is_some_and(|leader| leader.leading))
+    Some(snapshot.await.ok()?.status.leader.is_some_and(|leader| leader.leading))
 }

@@ -21,7 +21,7 @@ pub struct Machine {
     later_gate: Option<(LogFormat, Gate)>,
     planner: Option<Planner>,
     pub(crate) after_upgrade: Option<AfterUpgrade>,
-    run_node: fn(&Config, &Options) -> Result<(), NodeError>,
+    run_node: fn(&Config, &[Options]) -> Result<(), NodeError>,
     pub(crate) restore: Restore,
     pub(crate) check: Check<Replayed>,
     pub(crate) check_volumes: Check<()>,
@@ -53,7 +53,7 @@ impl Machine {
             later_gate: None,
             planner: None,
             after_upgrade: None,
-            run_node: gridlog_node::run::<S>,
+            run_node: gridlog_node::run_together::<S>,
             restore: |place, manifest, config, members, dir, grounds, progress| {
                 Box::pin(gridlog_backup::restore::<S>(
                     place, manifest, config, members, dir, grounds, progress,
@@ -93,16 +93,10 @@ impl Machine {
         self.id
     }
 
-    pub(crate) fn run_node(&self, config: &Config, options: Options) -> Result<(), NodeError> {
-        (self.run_node)(
-            config,
-            &Options {
-                gate: self.gate,
-                later_gate: self.later_gate,
-                planner: self.planner,
-                ..options
-            },
-        )
+    pub(crate) fn run_node(&self, config: &Config, members: Vec<Options>) -> Result<(), NodeError> {
+        let Machine { gate, later_gate, planner, .. } = *self;
+        let complete = |options| Options { gate, later_gate, planner, ..options };
+        (self.run_node)(config, &Vec::from_iter(members.into_iter().map(complete)))
     }
 }
 

@@ -53,6 +53,11 @@ impl<'a> Residents<'a> {
         self.names_in(&self.present.borrow())
     }
 
+    /// Divides some of them into processes.
+    pub fn processes(&self, names: &[String]) -> Vec<Vec<String>> {
+        self.config.processes(&self.present.borrow(), names)
+    }
+
     /// Whether the node may be started. It may itself have saved a later membership than any other here.
     pub fn has(&self, name: &str) -> bool {
         if let Some(own) = saved_membership(self.config, &self.data.join(name)) {

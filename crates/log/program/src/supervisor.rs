@@ -3,7 +3,7 @@
 //! The nodes end with this process. So once they have started, only SIGINT or SIGTERM may end it:
 //! not its output, which may fail or block, and not a node that cannot be started.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -13,7 +13,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::Duration;
 
-use gridlog_cluster::{Process, command_for, open_log, terminate};
+use gridlog_cluster::{Process, Processes, command_for, node_args, open_log, terminate};
 use gridlog_node::is_claimed;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -62,12 +62,11 @@ impl Supervisor {
     pub async fn keep_running(self, residents: &Residents<'_>) -> anyhow::Result<()> {
         let mut interrupted = pin!(interrupted()?);
         ignore_hangups()?;
-        let mut nodes = BTreeMap::new();
+        let mut nodes = Processes::default();
         // The nodes that have exited as removed, until they lose their folders or are seen to have left.
         let mut removed = BTreeSet::new();
         loop {
-            nodes.retain(|name: &String, process: &mut Process| {
-                let Some(exit) = process.exit_status() else { return true };
+            for (name, exit) in &nodes.reap() {
                 let is_removed = exit.code() == Some(EXIT_REMOVED.into());
                 let is_resident = residents.has(name);
                 removed.extend(is_removed.then(|| name.clone()));
@@ -81,13 +80,15 @@ impl Supervisor {
                     true => format!("{name} was stopped; stop the host to keep it down"),
                     false => format!("{name} died ({exit}); see its log"),
                 });
-                false
-            });
+            }
             let names = residents.names();
             removed.retain(|name| names.contains(name) && is_claimed(&self.data.join(name)));
-            for name in names.iter().filter(|&name| !removed.contains(name)) {
-                if !nodes.contains_key(name) && residents.has(name) {
-                    nodes.extend(self.start(name).map(|process| (name.clone(), process)));
+            nodes.forget_where_others_stay(|name| names.iter().all(|it| it != name));
+            let mut due = names.clone();
+            due.retain(|it| !removed.contains(it) && nodes.get(it).is_none() && residents.has(it));
+            for members in residents.processes(&due) {
+                if let Some(process) = self.start(&members) {
+                    nodes.add(members, process);
                 }
             }
             if nodes.is_empty() && names.is_empty() || timeout(POLL, &mut interrupted).await.is_ok()
@@ -95,14 +96,15 @@ impl Supervisor {
                 break;
             }
         }
-        terminate(nodes.into_values().collect());
+        terminate(nodes.take_all());
         drop(self.lines);
         _ = timeout(POLL, self.written).await;
         Ok(())
     }
 
-    fn start(&self, name: &str) -> Option<Process> {
-        match self.spawn(name) {
+    fn start(&self, members: &[String]) -> Option<Process> {
+        let name = members.join(", ");
+        match self.spawn(members) {
             Ok(process) => {
                 let line = format!("started {name} as process {}", process.pid());
                 _ = self.lines.try_send(Line::Result(line));
@@ -118,14 +120,15 @@ impl Supervisor {
         }
     }
 
-    fn spawn(&self, name: &str) -> io::Result<Process> {
+    fn spawn(&self, members: &[String]) -> io::Result<Process> {
+        let name = &members[0];
         let path = self.data.join(format!("{name}.log"));
         let log = open_log(&path).or_else(|cause| {
             self.remark(format!("cannot open {}, so {name} logs here: {cause}", path.display()));
             io::stderr().as_fd().try_clone_to_owned().map(Into::into)
         })?;
         let mut command = command_for(&self.program);
-        command.args(["node", "--name", name, "--data"]).arg(self.data.join(name));
+        command.arg("node").args(node_args(members, &self.data));
         command.args(&self.node_args);
         Process::spawn(command, log)
     }

@@ -69,9 +69,9 @@ impl Folder {
         self.path.join(format!("{name}.log"))
     }
 
-    /// `gridlog VERB` for one node.
-    pub fn command(&self, program: &Path, verb: &str, config: &Path, name: &str) -> Command {
-        command(program, verb, config, name, &self.data_dir(name))
+    /// `gridlog node` for the members of one process.
+    pub fn node_command(&self, program: &Path, names: &[String]) -> Command {
+        command(program, "node", &self.config_path(), names, &self.path)
     }
 
     /// Makes a new cluster here. If this is cut short, the next attempt starts afresh.
@@ -90,7 +90,7 @@ impl Folder {
             let data = work.join(&member.name);
             fs::DirBuilder::new().mode(0o700).create(&data).map_err(at(&data))?;
             if member.roles.contains(&Role::Acceptor) {
-                format_acceptor(program, &draft, &member.name, &data)?;
+                format_acceptor(program, &draft, &member.name, &work)?;
             }
         }
         rename_durably(&draft, &work.join(CONFIG_FILE)).map_err(at(&draft))?;
@@ -151,11 +151,11 @@ fn names_in(folder: &Path) -> Result<Vec<OsString>, LocalError> {
     list().map_err(at(folder))
 }
 
-fn command(program: &Path, verb: &str, config: &Path, name: &str, data: &Path) -> Command {
+fn command(program: &Path, verb: &str, config: &Path, names: &[String], parent: &Path) -> Command {
     let mut command = crate::command_for(program);
     // The launcher's own lifeline, if it has one, is not theirs.
     command.env_remove(crate::process::LIFELINE);
-    command.arg(verb).arg("--config").arg(config).args(["--name", name]).arg("--data").arg(data);
+    command.arg(verb).arg("--config").arg(config).args(crate::node_args(names, parent));
     command
 }
 
@@ -163,9 +163,9 @@ fn format_acceptor(
     program: &Path,
     config: &Path,
     name: &str,
-    data: &Path,
+    parent: &Path,
 ) -> Result<(), LocalError> {
-    let mut command = command(program, "format", config, name, data);
+    let mut command = command(program, "format", config, &[name.into()], parent);
     let output = command.stdin(Stdio::null()).output().map_err(at(program))?;
     if output.status.success() {
         return Ok(());

@@ -1,4 +1,4 @@
-//! A whole cluster on this machine, a process for each node.
+//! A whole cluster on this machine, a process for each node unless they share some.
 
 mod error;
 mod folder;
@@ -21,7 +21,7 @@ pub use self::folder::CONFIG_FILE;
 use self::folder::Folder;
 use crate::hosts::split_address;
 use crate::ports::{loopback, probe};
-use crate::process::{POLL, Process, open_log, terminate};
+use crate::process::{POLL, Process, Processes, open_log, terminate};
 use crate::{Config, ConfigError, Layout, LayoutError, Loss, Ports, certificates, resume_records};
 
 /// Dropping it kills its nodes, and removes their [`resume_records`] if it made the cluster.
@@ -29,7 +29,9 @@ use crate::{Config, ConfigError, Layout, LayoutError, Loss, Ports, certificates,
 #[derive(Debug)]
 pub struct LocalCluster {
     // First, so that the nodes are gone before their ports and their folder are given up.
-    running: BTreeMap<String, Process>,
+    running: Processes,
+    /// For each member that has been started, the first of its process, whose log it writes to.
+    logs: BTreeMap<String, String>,
     program: PathBuf,
     extra_args: BTreeMap<String, Vec<OsString>>,
     config: Config,
@@ -90,9 +92,11 @@ impl LocalCluster {
         }
         let config = Config::load(folder.config_path())?;
         let membership = folder.members(&config)?;
-        let (running, extra_args, program) = (BTreeMap::new(), BTreeMap::new(), program.into());
+        let (running, extra_args, program) =
+            (Processes::default(), BTreeMap::new(), program.into());
         let mut cluster = LocalCluster {
             running,
+            logs: BTreeMap::new(),
             program,
             extra_args,
             config,
@@ -122,10 +126,10 @@ impl LocalCluster {
     /// The configuration of a new cluster on this machine, and the claim on its ports.
     pub fn plan(layout: &Layout, base_port: Option<u16>) -> Result<(Config, Ports), LocalError> {
         let mut ports = Ports::default();
-        let config = match layout.zones {
+        let config = match layout.loopback_hosts() {
             None => layout.config(|first| assign_ports(first, &mut ports, base_port))?,
-            Some(zones) => {
-                let mut config = layout.config_on(&layout.loopback_hosts(zones), 1)?;
+            Some(hosts) => {
+                let mut config = layout.config_on(&hosts, 1)?;
                 assign_ports(Arc::make_mut(&mut config.first), &mut ports, base_port)?;
                 config
             }
@@ -215,7 +219,7 @@ impl LocalCluster {
     }
 
     pub fn log_path(&self, name: &str) -> PathBuf {
-        self.folder.log_path(name)
+        self.folder.log_path(self.log_name(name))
     }
 
     /// For the addresses of more nodes.
@@ -248,18 +252,29 @@ impl LocalCluster {
         self.names().iter().try_for_each(|name| self.wait_listening(name, Duration::from_secs(60)))
     }
 
-    /// Starts a node unless it is running. Does not wait for it.
+    /// Starts a node unless it is running, with any others that are down and can share its process. Does not wait for it.
     pub fn start(&mut self, name: &str) -> Result<(), LocalError> {
         if self.process(name).is_some_and(|process| process.exit_status().is_none()) {
             return Ok(());
         }
-        self.certify(vec![name.into()])?;
+        self.running.take(name);
+        let names = self.process_for(name);
+        self.certify(names.clone())?;
+        self.logs.extend(names.iter().map(|it| (it.clone(), names[0].clone())));
         let log_path = self.log_path(name);
         let log = open_log(&log_path).map_err(at(&log_path))?;
-        let mut command = self.folder.command(&self.program, "node", &self.config_path(), name);
+        let mut command = self.folder.node_command(&self.program, &names);
         command.args(self.extra_args.get(name).into_iter().flatten());
-        self.running.insert(name.into(), Process::spawn(command, log).map_err(at(&self.program))?);
+        self.running.add(names, Process::spawn(command, log).map_err(at(&self.program))?);
         Ok(())
+    }
+
+    /// The members that would start in one process with this one.
+    pub fn process_for(&self, name: &str) -> Vec<String> {
+        let mut down = self.names();
+        down.retain(|it| self.config.tuning.share_process && self.running.get(it).is_none());
+        let mut processes = self.config.processes(&self.membership, &down).into_iter();
+        processes.find(|all| all.iter().any(|it| it == name)).unwrap_or_else(|| vec![name.into()])
     }
 
     pub fn wait_listening(&mut self, name: &str, patience: Duration) -> Result<(), LocalError> {
@@ -282,19 +297,22 @@ impl LocalCluster {
 
     /// The last lines that a node logged.
     pub fn last_words(&self, name: &str) -> String {
-        self.folder.last_words(name)
+        self.folder.last_words(self.log_name(name))
+    }
+
+    fn log_name<'a>(&'a self, name: &'a str) -> &'a str {
+        self.logs.get(name).map_or(name, |first| first)
     }
 
     /// SIGKILL. The process is gone when this returns.
     pub fn kill(&mut self, name: &str) {
         self.member(name);
-        self.running.remove(name);
+        self.running.take(name);
     }
 
     /// Kills every node, as nearly at once as it can.
     pub fn kill_all(&mut self) {
-        self.running.values_mut().for_each(|process| process.signal(Signal::KILL));
-        self.running.clear();
+        self.running.take_all().iter_mut().for_each(|process| process.signal(Signal::KILL));
     }
 
     pub fn restart(&mut self, name: &str) -> Result<(), LocalError> {
@@ -313,17 +331,16 @@ impl LocalCluster {
     /// A planned stop: SIGTERM, and SIGKILL if that takes too long.
     pub fn stop(&mut self, name: &str) {
         self.member(name);
-        terminate(self.running.remove(name).into_iter().collect());
+        terminate(self.running.take(name).into_iter().collect());
     }
 
     pub fn stop_all(&mut self) {
-        terminate(std::mem::take(&mut self.running).into_values().collect());
+        terminate(self.running.take_all());
     }
 
     /// The nodes that have exited by themselves since the last call.
     pub fn reap(&mut self) -> Vec<(String, ExitStatus)> {
-        let exited = self.running.extract_if(.., |_, process| process.exit_status().is_some());
-        exited.filter_map(|(name, mut process)| Some((name, process.exit_status()?))).collect()
+        self.running.reap()
     }
 
     /// Takes up a later membership: stops the nodes that have left it or moved, and starts those
@@ -346,9 +363,15 @@ impl LocalCluster {
         };
         self.folder.save_members(next, &self.config)?;
         self.update_seeds(next)?;
-        self.membership = next.clone();
+        let before = std::mem::replace(&mut self.membership, next.clone());
         self.claim_ports();
-        terminate(changes.stopped.iter().filter_map(|name| self.running.remove(name)).collect());
+        // A member that has left a shared process, or its host, ends by itself.
+        let host_in =
+            |it: &Membership, name: &str| Some(it.nodes[&it.id_of(name)?].host().to_owned());
+        self.running.forget_where_others_stay(|name| {
+            next.id_of(name) != before.id_of(name) || host_in(next, name) != host_in(&before, name)
+        });
+        terminate(changes.stopped.iter().filter_map(|name| self.running.take(name)).collect());
         let outcomes = Vec::from_iter(changes.started.iter().map(|name| self.start(name)));
         outcomes.into_iter().collect::<Result<(), _>>().map(|()| changes)
     }

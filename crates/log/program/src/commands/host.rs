@@ -23,7 +23,8 @@ const UNFINISHED_FORMAT: &str = "format-unfinished";
 
 /// Run every node that the membership places on one machine, also those that are added later
 ///
-/// Each is its own process, with its data in DIR/NAME and its log in DIR/NAME.log. One that dies or
+/// Each is its own process, with its data in DIR/NAME and its log in DIR/NAME.log. With the setting
+/// `share_process` several are one process, and write to the log of the first. One that dies or
 /// is stopped is started again, unless it has been removed or moved away. SIGINT or SIGTERM to this command stops
 /// them all, and SIGHUP is ignored.
 #[derive(clap::Args)]

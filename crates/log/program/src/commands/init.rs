@@ -25,10 +25,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE", required_unless_present_any = ["rate", "files"])]
     hosts: Option<PathBuf>,
     /// Size the layout for this many operations a second, of which about a quarter are writes
-    #[arg(long, value_name = "OPS", conflicts_with = "plain")]
+    #[arg(long, value_name = "OPS", conflicts_with_all = ["plain", "servers"])]
     rate: Option<u64>,
     /// Size the layout for this many files
-    #[arg(long, value_name = "N", conflicts_with = "plain")]
+    #[arg(long, value_name = "N", conflicts_with_all = ["plain", "servers"])]
     files: Option<u64>,
     /// Keep each zone's last N hosts as spares, on which the cluster replaces dead acceptors and replicas
     #[arg(long, value_name = "N", conflicts_with = "plain")]
@@ -103,7 +103,7 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
     }
     // Only a program that has the cluster's machine can run its nodes.
     let program = machines.find(config.machine).map_or("YOUR-PROGRAM".into(), |_| naming::name());
-    explain(&config.first, &args.output, args.restore.as_deref(), &program)?;
+    explain(&config, &args.output, args.restore.as_deref(), &program)?;
     explain_tls(&config)
 }
 
@@ -194,12 +194,25 @@ fn explain_tls(config: &Config) -> anyhow::Result<()> {
     Ok(say!("Keep ca.key and admin.pem off the hosts.")?)
 }
 
-fn explain(
-    first: &Membership,
-    output: &Path,
-    backup: Option<&str>,
-    program: &str,
-) -> io::Result<()> {
+fn explain_servers(first: &Membership, lanes: usize) -> io::Result<()> {
+    say!(
+        "Each replica has {lanes} lanes. If the servers are not like this machine, give their --cores."
+    )?;
+    if first.replicas_by_shard().len() == 1 {
+        say!(
+            "Each server is one process that holds all the data. So a crash of its replica ends its \
+             acceptor too, and a restart for the acceptor's sake loads the whole shard again."
+        )?;
+    }
+    let spare = first.grid.rows() - first.grid.write_quorum;
+    say!(
+        "It serves with at most {spare} of its servers down, so a lost zone leaves no room for more \
+         faults than that. Each of the others then has more clients: size them for it."
+    )
+}
+
+fn explain(config: &Config, output: &Path, backup: Option<&str>, program: &str) -> io::Result<()> {
+    let first = &config.first;
     let (grid, output) = (&first.grid, output.display());
     for member in first.nodes.values() {
         say!("{:<16} {:<24} {}", member.name, member.address, member.zone)?;
@@ -213,6 +226,9 @@ fn explain(
     say!("{}", gridlog_cluster::bad_disks(first))?;
     say!("{}", super::healing::summary(first))?;
     say!("{}", Tolerance::of(first))?;
+    if config.tuning.share_process {
+        explain_servers(first, config.tuning.lanes.unwrap_or(1))?;
+    }
     if let Some(place) = backup {
         say!("Copy {output} to every host, and there run these, the first only once:")?;
         say!("  {program} restore --config {output} --data DIR --from {place}")?;

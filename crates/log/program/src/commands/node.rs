@@ -1,12 +1,15 @@
 //! `gridlog node` and `gridlog format`
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::{env, io};
 
+use anyhow::{anyhow, ensure};
 use gridlog_cluster::Config;
+use gridlog_cluster::hosts::check_name;
 use gridlog_node::{FirstStart, NodeError, Options};
 
 use crate::common::{ConfigPath, remark};
@@ -17,6 +20,8 @@ use crate::machines::Machines;
 ///
 /// This is also how a node comes back after a crash, with its disk, an old one or none: it catches
 /// up before it votes or answers. SIGTERM hands over its work and stops it.
+///
+/// Several names, with commas between them, run in one process, and each keeps its data in DIR/NAME.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -75,17 +80,28 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
     let config = config.load()?;
     args.logging.start()?;
     abort_on_panic();
-    let options = Options {
-        listen: args.listen,
-        http_listen: args.http_listen,
+    let names = Vec::from_iter(args.node.name.split(','));
+    if let [_, _, ..] = names[..] {
+        names.iter().try_for_each(|name| check_name(name)).map_err(|fault| anyhow!(fault))?;
+        ensure!(BTreeSet::from_iter(&names).len() == names.len(), "--name has a name twice");
+        ensure!(
+            args.listen.is_none() && args.http_listen.is_none(),
+            "--listen and --http-listen would give every node the same port; use --interface"
+        );
+    }
+    let data = &args.node.data;
+    let options = |name: &&str| Options {
+        listen: args.listen.clone(),
+        http_listen: args.http_listen.clone(),
         interface: args.interface,
         trust_disk: args.trust_disk,
         is_only_copy: args.only_copy,
         insecure: args.insecure,
         fit_allocator: crate::heap::fit_node,
-        ..Options::new(args.node.name, args.node.data)
+        ..Options::new(*name, if names.len() > 1 { data.join(name) } else { data.clone() })
     };
-    let outcome = machines.find(config.machine)?.run_node(&config, options);
+    let outcome =
+        machines.find(config.machine)?.run_node(&config, names.iter().map(options).collect());
     if let Err(
         error @ (NodeError::MustRestart(_) | NodeError::Reverted(_) | NodeError::GivenAShard),
     ) = &outcome

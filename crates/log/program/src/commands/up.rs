@@ -27,12 +27,13 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const LISTEN_WAIT: Duration = Duration::from_secs(1);
 const READY_REPORT: Duration = Duration::from_secs(5);
 
-/// Run a cluster on this machine, a process for each node
+/// Run a cluster on this machine, a process for each node or server
 ///
 /// Formats the folder if it is new, and otherwise resumes the cluster in it. Prints a line that
 /// begins `ready` once requests succeed, and stays until SIGINT or SIGTERM. Each node keeps its
 /// data in DIR/NAME and its log in DIR/NAME.log.
 #[derive(clap::Args)]
+#[command(mut_arg("servers", |arg| arg.group("zoned").conflicts_with("sidecars")))]
 pub struct Args {
     /// The cluster's folder
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DIR)]
@@ -44,10 +45,10 @@ pub struct Args {
     #[arg(long)]
     restart: bool,
     /// Lay the cluster out as `init` would over so many zones, each host on a loopback address of its own
-    #[arg(long, value_name = "N", conflicts_with_all = ["plain", "sidecars"], value_parser = clap::value_parser!(u8).range(3..=9))]
+    #[arg(long, value_name = "N", conflicts_with_all = ["plain", "sidecars"], group = "zoned", value_parser = clap::value_parser!(u8).range(3..=9))]
     zones: Option<u8>,
-    /// Spare hosts in each zone, on which the cluster replaces dead acceptors and replicas [default: 1]
-    #[arg(long, value_name = "N", requires = "zones", value_parser = clap::value_parser!(u16).range(..=16))]
+    /// Spare hosts in each zone, on which the cluster replaces dead acceptors and replicas [default: 1, or 0 with --servers]
+    #[arg(long, value_name = "N", requires = "zoned", value_parser = clap::value_parser!(u16).range(..=16))]
     spares: Option<u16>,
     #[command(flatten)]
     layout: Layout,
@@ -114,6 +115,9 @@ async fn start_nodes(
 ) -> Result<Vec<String>, LocalError> {
     let mut failed = Vec::new();
     for name in local.names() {
+        if local.pid(&name).is_some() {
+            continue;
+        }
         // Another program on its port would pass for the node.
         let started = local.check_ports(&name).and_then(|()| local.start(&name));
         started.or_else(|error| do_without(local, &mut failed, name, error))?;
