@@ -15,6 +15,8 @@ pub enum Event {
     /// Void unless the node is still in this run.
     Task(NodeId, RunNumber, Task),
     Stop(NodeId, RunNumber, Ending),
+    /// The process of this node has ended, and so have its other members.
+    StopSiblings(NodeId, Ending),
     Start(NodeId),
     /// The other program that filled the node's disk deletes its files.
     FreeSpace(NodeId),

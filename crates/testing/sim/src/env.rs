@@ -193,6 +193,14 @@ impl Env {
         if stranding::intercept(sender, to, &envelope.message, self) {
             return self.trace(format_args!("{from} -x {to} {envelope:?}"));
         }
+        if self.scenario.siblings_of(from).any(|it| it == to) {
+            if !self.is_calm() && self.rng.random_bool(self.network.weather.loss) {
+                self.count("dropped_between_siblings", 1);
+                return self.trace(format_args!("{from} -x {to} {envelope:?}"));
+            }
+            let packet = Packet::Message(sender, bytes, pulse.clone());
+            return self.agenda.add(Time(self.now.0 + 1), Event::Arrival(to, packet));
+        }
         let Some(leaves) = self.transmit(from, to, &envelope.message, bytes.len()) else { return };
         let [first, second] =
             self.network.arrivals(from, to, Topic::of(&envelope.message), leaves, &mut self.rng);

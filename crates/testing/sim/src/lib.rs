@@ -30,6 +30,7 @@ mod oracle;
 mod rolling;
 mod scenario;
 mod scripts;
+mod servers;
 mod service;
 mod settings;
 mod stranding;
@@ -50,7 +51,8 @@ pub use episodes::{
     simulate_runaway_changes, simulate_transaction_overload, simulate_twice_overtaken_copy,
 };
 pub use faults::{
-    simulate_restore_after_a_word, simulate_revert, simulate_word_for_a_replaced_machine,
+    simulate_restore_after_a_word, simulate_revert, simulate_server_revert,
+    simulate_word_for_a_replaced_machine,
 };
 pub use guest::{GuestRequest, simulate_guest};
 pub use healing::{
@@ -61,6 +63,7 @@ pub use large::simulate_large;
 pub use lasting::{simulate_large_lasting, simulate_lasting, simulate_small_disks};
 pub use oracle::{Promise, Violation};
 pub use rolling::simulate_rolling_upgrade;
+pub use servers::simulate_servers;
 pub use service::{
     Conditions, Growth, Size, Summary, measure_growth, measure_heaps, simulate_absent_replica,
     simulate_catching_up, simulate_collapse, simulate_drill, simulate_service, simulate_starvation,

@@ -43,6 +43,8 @@ pub type Draw = fn(&mut SmallRng) -> Scenario;
 #[derive(Debug)]
 pub struct Scenario {
     pub first: Arc<Membership>,
+    /// The first members that share a process. See [`crate::servers`].
+    pub processes: Vec<Vec<NodeId>>,
     pub settings: Settings,
     /// Whether each start of a node or a client departs from those settings in its own way.
     pub mixes_settings: bool,
@@ -115,6 +117,7 @@ impl Scenario {
         Scenario {
             faults,
             first: Arc::new(first),
+            processes: Vec::new(),
             settings: Settings {
                 patience: PATIENCE,
                 messages_per_second,
@@ -176,6 +179,7 @@ impl Scenario {
         (0..batchers).for_each(|_| _ = enrol(&mut first, &[Role::Batcher, Role::Unbatcher], None));
         Scenario {
             first: Arc::new(first),
+            processes: Vec::new(),
             settings: Settings::default(),
             mixes_settings: false,
             weather: Weather::FAIR,

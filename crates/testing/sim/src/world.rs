@@ -247,6 +247,14 @@ impl World {
                 node(nodes, id).stop(ending, env)
             }
             Event::Stop(..) => {}
+            Event::StopSiblings(id, ending) => {
+                for sibling in Vec::from_iter(env.scenario.siblings_of(id)) {
+                    if let Some(node) = nodes.get_mut(&sibling).filter(|it| it.is_up()) {
+                        node.stop_alone(ending, env);
+                        env.count("stopped_with_a_sibling", 1);
+                    }
+                }
+            }
             Event::FreeSpace(id) => nodes[&id].disk.fs.set_capacity(None),
             Event::ToClient(conn, bytes) => {
                 let Some(it) = env.connections.get(&conn) else { return Ok(()) };

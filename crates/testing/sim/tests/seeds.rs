@@ -92,6 +92,24 @@ fn the_ways_of_a_large_cluster_keep_every_promise() {
 }
 
 #[test]
+fn servers_whose_members_share_a_process_and_beat_keep_every_promise() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(gridlog_sim::simulate_servers, 0..200, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    for what in [
+        "stopped_with_a_sibling",
+        "paused_with_a_sibling",
+        "dropped_between_siblings",
+        "news_slept_through",
+    ] {
+        assert!(campaign.reach[what].seeds > 30, "{what}: {campaign}");
+    }
+    let campaign = run_seeds(gridlog_sim::simulate_server_revert, 0..40, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    assert!(campaign.reach["reverts_found_out"].seeds > 10, "{campaign}");
+}
+
+#[test]
 fn an_upgrade_in_the_middle_of_a_storm_keeps_every_promise() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let campaign = run_seeds(simulate_upgrade, 0..200, threads, |_| {});

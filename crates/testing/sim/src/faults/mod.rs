@@ -24,7 +24,7 @@ use self::disk::DiskImage;
 pub use self::disk::damage_in_place;
 pub use self::replaced_machine::simulate_word_for_a_replaced_machine;
 pub use self::restored_machine::simulate_restore_after_a_word;
-pub use self::reverted_machine::simulate_revert;
+pub use self::reverted_machine::{simulate_revert, simulate_server_revert};
 use self::revival::Past;
 use crate::agenda::{Event, Packet};
 use crate::connections::endpoint;
@@ -126,6 +126,9 @@ impl Nemesis {
             _ => nodes.get_mut(&victim).is_some_and(|node| self.strike_node(fault, node, env)),
         };
         env.count(fault.into(), happened.into());
+        if happened {
+            strike_siblings(fault, victim, nodes, env);
+        }
     }
 
     fn strike_node(&mut self, fault: Fault, node: &mut Node, env: &mut Env) -> bool {
@@ -210,6 +213,21 @@ impl Nemesis {
             env.agenda.add(env.now, Event::Arrival(log.ballot.leader, order));
         }
         allowed
+    }
+}
+
+/// A signal and a pause are for the whole process. Its end is [`Event::StopSiblings`].
+fn strike_siblings(fault: Fault, victim: NodeId, nodes: &mut Nodes, env: &mut Env) {
+    let paused_until = nodes.get(&victim).and_then(Node::paused_until);
+    for id in Vec::from_iter(env.scenario.siblings_of(victim)) {
+        match (fault, nodes.get_mut(&id), paused_until) {
+            (Fault::PlannedStop, Some(sibling), _) => sibling.drain(env),
+            (Fault::Pause, Some(sibling), Some(until)) => {
+                sibling.pause(until);
+                env.count("paused_with_a_sibling", 1);
+            }
+            _ => {}
+        }
     }
 }
 

@@ -19,11 +19,26 @@ use crate::agenda::{Event, Packet};
 use crate::env::{Env, PATIENCE};
 use crate::node::Ending;
 use crate::oracle::{Verdict, Violation};
-use crate::scenario::{Scenario, enrol, pick, unstaffed};
+use crate::scenario::{Draw, Scenario, enrol, pick, unstaffed};
 use crate::world::{Run, World};
 
 pub fn simulate_revert(seed: u64, trace: bool) -> Result<Run, Violation> {
-    let (past, mut world) = (run_to_snapshot(seed, false)?, run_to_snapshot(seed, trace)?);
+    revert_one_machine(draw_scenario, seed, trace)
+}
+
+/// The same for one of three [servers](crate::servers), of which any one member may be told first.
+pub fn simulate_server_revert(seed: u64, trace: bool) -> Result<Run, Violation> {
+    let draw: Draw = |rng| {
+        let mut scenario = draw_scenario(rng);
+        crate::servers::lay_out(&mut scenario, 3, 1, rng);
+        scenario
+    };
+    revert_one_machine(draw, seed, trace)
+}
+
+fn revert_one_machine(draw: Draw, seed: u64, trace: bool) -> Result<Run, Violation> {
+    let past = run_to_snapshot(draw, seed, false)?;
+    let mut world = run_to_snapshot(draw, seed, trace)?;
     let machine = draw_machine(&mut world.env);
     let peers = world.env.scenario.first.grid.acceptors().filter(|it| !machine.contains(it));
     let peers = Vec::from_iter(peers);
@@ -60,10 +75,10 @@ pub fn simulate_revert(seed: u64, trace: bool) -> Result<Run, Violation> {
     world.run_to_end()
 }
 
-fn run_to_snapshot(seed: u64, trace: bool) -> Result<World, Violation> {
+fn run_to_snapshot(draw: Draw, seed: u64, trace: bool) -> Result<World, Violation> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let snapshot_at = Time(rng.random_range(1_000_000..2_000_000));
-    let mut world = World::new(Env::new(draw_scenario(&mut rng), rng, trace));
+    let mut world = World::new(Env::new(draw(&mut rng), rng, trace));
     world.run_until(snapshot_at)?;
     Ok(world)
 }
@@ -101,7 +116,8 @@ fn draw_machine(env: &mut Env) -> BTreeSet<NodeId> {
     let share = pick(&mut env.rng, [0.0, 0.5, 1.0, 1.0]);
     let acceptor = first.grid.acceptors().choose(&mut env.rng).expect("there are acceptors");
     if first.has_role(leader, Role::Acceptor) {
-        return [if env.rng.random_bool(share) { leader } else { acceptor }].into();
+        let node = if env.rng.random_bool(share) { leader } else { acceptor };
+        return env.scenario.siblings_of(node).chain([node]).collect();
     }
     let host = first.nodes[&leader].host();
     let beside_leader = first.grid.acceptors().find(|it| first.nodes[it].host() == host);
@@ -152,10 +168,15 @@ fn end_reverted_processes(machine: &BTreeSet<NodeId>, world: &mut World) -> Verd
         let peer = nodes.keys().copied().filter(can_tell).choose(&mut env.rng);
         let Some(peer) = peer.filter(|_| env.reverts.has(id)) else { continue };
         let opening = nodes[&peer].opening_for(id);
-        let node = nodes.get_mut(&id).expect("a member has a machine");
-        node.connect_to(peer, opening, env)?;
+        nodes.get_mut(&id).expect("a member has a machine").connect_to(peer, opening, env)?;
+        let siblings = Vec::from_iter(env.scenario.siblings_of(id));
+        for sibling in &siblings {
+            nodes.get_mut(sibling).expect("as above").on_told_of_revert(peer, env)?;
+        }
         if env.rng.random() {
-            node.start(env)?;
+            for member in siblings.iter().chain([&id]) {
+                nodes.get_mut(member).expect("as above").start(env)?;
+            }
         }
     }
     if machine.iter().any(|&id| world.env.reverts.has(id)) {

@@ -61,7 +61,7 @@ impl Process {
             }
             packet => self.inbox.push_back(Input::Packet(packet)),
         }
-        self.poll_at(env.now.max(self.busy.until), env);
+        self.poll_at(env.now.max(self.busy.until).max(self.next_beat()), env);
     }
 
     /// Sends what the last round made, and begins another if there is anything to do.

@@ -197,6 +197,14 @@ impl Node {
 
     /// Stops the process, and has it started again later.
     pub fn stop(&mut self, ending: Ending, env: &mut Env) {
+        // A member that has been removed ends alone.
+        if !self.is_retired && env.scenario.siblings_of(self.id).next().is_some() {
+            env.agenda.add(env.now, Event::StopSiblings(self.id, ending));
+        }
+        self.stop_alone(ending, env);
+    }
+
+    pub fn stop_alone(&mut self, ending: Ending, env: &mut Env) {
         env.trace(format_args!("{} stops: {ending:?}", self.id));
         if let Some(process) = self.process.take() {
             process.end(ending, env);
@@ -226,6 +234,10 @@ impl Node {
 
     pub fn pause(&mut self, until: Time) {
         self.process.iter_mut().for_each(|process| process.paused_until = until);
+    }
+
+    pub fn paused_until(&self) -> Option<Time> {
+        self.process.as_ref().map(|process| process.paused_until)
     }
 
     /// Pauses the process after it has read its clocks, and before it reads its sockets.

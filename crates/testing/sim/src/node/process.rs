@@ -296,6 +296,11 @@ impl Process {
         if self.inbox.is_empty() {
             return Ok(());
         }
+        if env.now < self.next_beat() {
+            env.count("news_slept_through", 1);
+            self.poll_at(self.next_beat(), env);
+            return Ok(());
+        }
         if env.service.is_some() {
             self.poll_at(env.now, env);
             return Ok(());
@@ -306,6 +311,11 @@ impl Process {
         let at = env.soon(PATIENCE / 50);
         self.poll_at(at, env);
         Ok(())
+    }
+
+    /// No round begins before this time.
+    pub(super) fn next_beat(&self) -> Time {
+        self.host.cx.beat.next_round().before(self.clock_offset)
     }
 
     fn round(&mut self, disk: &mut Disk, env: &mut Env) -> Result<(), Exit> {

@@ -127,11 +127,11 @@ impl Node {
     }
 
     /// As a real node does, it forgets its resume record and sets its votes aside.
-    pub(super) fn on_told_of_revert(&mut self, peer: NodeId, env: &mut Env) -> Verdict {
+    pub fn on_told_of_revert(&mut self, peer: NodeId, env: &mut Env) -> Verdict {
         let id = self.id;
         require!(Survival, env.reverts.has(id), "{peer} has told {id} of a revert that never was");
         env.count("reverts_found_out", 1);
-        self.stop(Ending::Killed, env);
+        self.stop_alone(Ending::Killed, env);
         self.disk.resume_record = None;
         let files = self.disk.fs.snapshot().0;
         let votes = files.keys().filter(|path| folder_of(path) == VOTES);
