@@ -9,21 +9,10 @@ until it has caught up, and no longer. With CONTROL=1 the echo is true, and noth
 import os
 import time
 
-from harness import wire
 from harness.case import CONTROL, main, need, wait_for, within
 from harness.cluster import Hosts
 from harness.layouts import serves
-
-
-def echo(cluster, acceptor, peer, ahead):
-    address, certs = cluster.members[acceptor]["address"], f"{cluster.dir}/certs"
-    line = wire.Line(address, certs, peer, cluster.members[peer]["id"], wire.Line(address, certs, peer))
-    opening = line.receive()
-    log_epoch_and_kind = opening.take(9) + wire.var(opening.var(), opening.var())
-    incarnation, count = opening.take(8), opening.var()
-    need(opening.var() == 1, "the acceptor's opening has no echo")
-    line.send(log_epoch_and_kind + opening.rest() + b"\1" + incarnation + wire.var(count + ahead))
-    return line
+from harness.pulses import echo
 
 
 def scenario():
