@@ -89,6 +89,11 @@ pub struct Tuning {
     /// since they then fail together. See `journal/servers.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub share_process: bool,
+    /// Gives each lane a core to itself, which lets the lanes run much fuller before requests wait. It is off
+    /// because another program on such a core holds up every round. Turn it on where a server has its
+    /// cores to itself. See `journal/servers.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub pin_lanes: bool,
 }
 
 /// The `[tls]` table.
@@ -290,6 +295,7 @@ impl Default for Tuning {
             journal_floor_kib: None,
             feed_mib: None,
             share_process: false,
+            pin_lanes: false,
         }
     }
 }

@@ -71,6 +71,9 @@ pub struct Layout {
     /// Threads on which each replica applies commands [default: by its cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
     pub lanes: Option<u16>,
+    /// Give each lane a core to itself. Only if no other program runs on the machines' first cores
+    #[arg(long)]
+    pub pin: bool,
     /// Use mutual TLS, with new certificates in a folder `certs` beside the configuration
     #[arg(long)]
     pub tls: bool,
@@ -122,6 +125,7 @@ impl Layout {
         first.check().map_err(LayoutError::from)?;
         let mut config = Config::new(first, self.machine.unwrap_or(stock::METADATA));
         config.tuning.lanes = self.lanes.map(usize::from);
+        config.tuning.pin_lanes = self.pin;
         config.tls = self.tls.then(|| crate::Tls { dir: "certs".into(), client: None });
         Ok(config)
     }
@@ -237,7 +241,7 @@ impl Layout {
             let names: Vec<_> = membership.nodes.values().map(|node| node.name.clone()).collect();
             (names, membership.grid.clone(), membership.copies)
         };
-        let counts = Layout { machine: None, lanes: None, tls: false, ..self.clone() };
+        let counts = Layout { machine: None, lanes: None, pin: false, tls: false, ..self.clone() };
         let asked = match self.loopback_hosts() {
             Some(hosts) => self.config_on(&hosts, 1).map(|it| it.first),
             None => self.membership().map(Into::into),
@@ -248,6 +252,7 @@ impl Layout {
         (counts == Layout::default() || same_nodes)
             && (self.volumes.is_none() || same_placement())
             && self.machine.is_none_or(|machine| machine == config.machine)
+            && (!self.pin || config.tuning.pin_lanes)
             && (!self.tls || config.tls.is_some())
             && self.lanes.is_none_or(|lanes| Some(lanes.into()) == config.tuning.lanes)
     }

@@ -10,6 +10,7 @@ use crate::{Config, Layout, LayoutError};
 
 /// A batcher that is also an unbatcher keeps about three lanes busy.
 const CORES_PER_BATCHER: u16 = 4;
+const LANES_IN_EIGHT_CORES: u16 = 5;
 /// Every lane passes through every slot, so more must be asked for.
 const MOST_LANES: u16 = 16;
 
@@ -18,7 +19,7 @@ impl Layout {
     fn server_cores(&self, servers: u16, is_one_machine: bool) -> u16 {
         let here = std::thread::available_parallelism().map_or(1, usize::from);
         let parts = if is_one_machine { usize::from(servers) + 1 } else { 1 };
-        self.cores.unwrap_or(u16::try_from(here / parts).unwrap_or(u16::MAX))
+        self.cores.unwrap_or((here / parts).min(1024) as u16)
     }
 
     /// The configuration of a new cluster on as many `hosts` as there are `servers`, and their spares.
@@ -36,7 +37,8 @@ impl Layout {
         let is_one_machine =
             found.iter().all(|it| it.name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()));
         let cores = self.server_cores(servers, is_one_machine);
-        let lanes = (cores / 4 * 3 / self.shards.unwrap_or(1)).clamp(1, MOST_LANES);
+        let lanes =
+            (cores * LANES_IN_EIGHT_CORES / 8 / self.shards.unwrap_or(1)).clamp(1, MOST_LANES);
         let batchers = (cores / CORES_PER_BATCHER).max(1).saturating_mul(servers);
         let layout = Layout {
             lanes: self.lanes.or(Some(lanes)),

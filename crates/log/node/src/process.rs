@@ -6,7 +6,7 @@
 //! once every member has, and every acceptor's [`Memory`] has been dealt with.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -30,6 +30,8 @@ const STACK_BYTES: usize = 8 << 20;
 pub struct Process {
     pub siblings: Siblings,
     pub is_watching_signals: AtomicBool,
+    /// Its threads are moved off the lanes' cores.
+    pub pinning: Once,
     /// For each member, the CPU time that its own thread has used.
     cpu_nanos: Vec<AtomicU64>,
     /// A peer that has known one of the members at a later time.
@@ -77,6 +79,7 @@ pub fn run<S: StateMachine>(config: &Config, members: &[Options]) -> Result<(), 
     let process = Arc::new(Process {
         siblings: Siblings::default(),
         is_watching_signals: AtomicBool::new(false),
+        pinning: Once::new(),
         cpu_nanos: members.iter().map(|_| AtomicU64::new(0)).collect(),
         known_later_by: OnceLock::new(),
         state: Mutex::new(State { inboxes: vec![None; members.len()], ..State::default() }),
@@ -97,6 +100,9 @@ pub fn run<S: StateMachine>(config: &Config, members: &[Options]) -> Result<(), 
         [own].into_iter().chain(joined).collect()
     });
     process.state().memories.clear();
+    if process.pinning.is_completed() {
+        crate::pinning::release();
+    }
     let weight = |outcome: &Result<(), NodeError>| match outcome {
         // The process counts as removed only if all its members have been.
         Err(NodeError::Removed(_)) => 0,

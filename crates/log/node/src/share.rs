@@ -1,7 +1,6 @@
 //! How much of its machine a node takes, unless it is told.
 
 use std::net::SocketAddr;
-use std::thread;
 
 use gridlog_cluster::hosts::split_address;
 use gridlog_cluster::memory_in_force;
@@ -30,17 +29,12 @@ impl Share {
         let mine = host(&membership.nodes[&me]);
         let here: Vec<_> = membership.nodes.values().filter(|it| host(it) == mine).collect();
         let replicas = here.iter().filter(|it| it.shard.is_some() || it.is_blank()).count().max(1);
-        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let cores = crate::pinning::core_count();
         let parts = if here.len() == 1 { 1 } else { 2 * replicas };
         let is_sidecar = |member: &Member| member.roles.contains(&Role::Sidecar);
         let sidecars = here.iter().filter(|member| is_sidecar(member)).count().max(1);
         let io_threads = if is_sidecar(&membership.nodes[&me]) { cores / 4 / sidecars } else { 0 };
-        // Different loopback addresses are one machine too, and share its memory.
-        let is_here = |it: &&Member| {
-            host(it) == mine || is_loopback(it) && is_loopback(&membership.nodes[&me])
-        };
-        let sharers =
-            membership.nodes.values().filter(is_here).filter(|it| it.shard.is_some()).count();
+        let sharers = on_same_machine(me, membership).filter(|(_, it)| it.shard.is_some()).count();
         // A blank node reports the limit that it would have as a replica, so that the healer can judge
         // it. A local cluster has no other machine, and must be able to heal all the same.
         let own = &membership.nodes[&me];
@@ -52,6 +46,16 @@ impl Share {
             state_bytes: state_within(memory_in_force() / sharers.max(1) as u64),
         }
     }
+}
+
+/// Different loopback addresses are one machine too.
+pub fn on_same_machine(
+    me: NodeId,
+    membership: &Membership,
+) -> impl Iterator<Item = (NodeId, &Member)> {
+    let own = &membership.nodes[&me];
+    let is_here = move |it: &Member| host(it) == host(own) || is_loopback(it) && is_loopback(own);
+    membership.nodes.iter().map(|(&id, it)| (id, it)).filter(move |(_, it)| is_here(it))
 }
 
 fn state_within(memory_bytes: u64) -> u64 {

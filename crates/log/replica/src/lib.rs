@@ -40,5 +40,5 @@ pub use gridlog_storage::checkpoint::Verdict;
 pub use job::{Damage, Event, Hold, Job, Loaded, Outcome, Round, Saved, Unstored};
 pub use migration::{Chunk, PendingImports, Report, Task};
 pub use role::{Host, Replica};
-pub use runtime::{Inline, Threaded};
+pub use runtime::{Inline, Threaded, Work};
 pub use setup::{Setup, Tuning};

@@ -10,4 +10,4 @@ pub(crate) mod schedules;
 mod threaded;
 
 pub use self::inline::Inline;
-pub use self::threaded::Threaded;
+pub use self::threaded::{Threaded, Work};

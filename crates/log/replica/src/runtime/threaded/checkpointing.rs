@@ -7,7 +7,7 @@ use std::time::Duration;
 use gridlog_protocol::StateMachine;
 use gridlog_storage::Fs;
 
-use super::{Crew, Queues, Task};
+use super::{Crew, Queues, Task, Work};
 use crate::allocator::return_free_memory;
 use crate::checkpoint::checkpointer::{Checkpointer, Step};
 use crate::checkpoint::plan::Haste;
@@ -38,10 +38,15 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                 Ok(first) => {
                     let waiting = jobs.try_iter().take(JOBS_BETWEEN_STEPS - 1);
                     for job in std::iter::once(first).chain(waiting) {
-                        if matches!(job, Job::Load) {
+                        let is_load = matches!(job, Job::Load);
+                        if is_load {
                             release_old_state(lanes);
+                            (self.board.place)(Work::Load);
                         }
                         checkpointer.run(job)?.into_iter().for_each(|event| self.emit(event));
+                        if is_load {
+                            (self.board.place)(Work::Other);
+                        }
                         checkpointer.take_alarm().into_iter().for_each(|event| self.emit(event));
                     }
                 }
