@@ -1,4 +1,4 @@
-"""A cluster of the last release becomes three servers one host at a time, and its upgrade is finished. No request may fail.
+"""A cluster of the last release becomes three servers, one host at a time, and no request may fail.
 
 Each host gets this release and `share_process`. With NEXT=1 the servers run this release, and get the next one.
 CONTROL=1 leaves each node in its own process.
