@@ -58,6 +58,8 @@ pub enum Note {
     SlotsFromPeers,
     ReadsRefused,
     RoundsOverBudget,
+    /// The time that the busiest lane has worked, added up over the intervals in which load is measured.
+    BusiestLaneMicroseconds,
     AnswerWindowsFilled,
     #[strum(serialize = "halves_repeated")]
     TransactionVotesRepeated,

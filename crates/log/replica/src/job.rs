@@ -210,6 +210,8 @@ pub struct Outcome {
     pub pending_imports: PendingImports,
     pub charges: Charges,
     pub samples: Vec<Sample>,
+    /// How long each lane has worked since the process started, if the executor times that.
+    pub lane_times: Vec<Duration>,
     /// Those since the last measurement, if there is one now.
     pub requests: gridlog_protocol::RequestCounters,
     /// How the state in memory has been altered, if that was known by the end of the round.

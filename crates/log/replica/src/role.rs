@@ -498,7 +498,7 @@ impl Replica {
         if !self.is_loading() {
             self.poll_catch_up(cx);
             self.statistics.poll(cx);
-            self.load.poll(cx.now);
+            self.load.poll(cx);
         }
         if !self.is_loading() {
             self.poll_imports(cx);

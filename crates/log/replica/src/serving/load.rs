@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gridlog_execution::SAMPLE_PERIOD;
 use gridlog_protocol::wire::load::{Load, Loads, Sample, SampleKind};
-use gridlog_protocol::{PartitionId, Time};
+use gridlog_protocol::{Context, Note, PartitionId, Time};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// How many partitions are reported by name.
@@ -19,6 +19,9 @@ pub(crate) struct LoadMeter {
     present: BTreeMap<PartitionId, Seen>,
     /// The last whole interval.
     last: BTreeMap<PartitionId, Seen>,
+    /// How long each lane had worked when the present interval began, and has by now.
+    earlier_times: Vec<Duration>,
+    lane_times: Vec<Duration>,
     pub loads: Loads,
 }
 
@@ -31,12 +34,13 @@ struct Seen {
 
 impl LoadMeter {
     pub fn new(now: Time) -> LoadMeter {
-        let (present, last, loads) = Default::default();
-        LoadMeter { since: now, present, last, loads }
+        let (present, last, earlier_times, lane_times, loads) = Default::default();
+        LoadMeter { since: now, present, last, earlier_times, lane_times, loads }
     }
 
-    pub fn on_samples(&mut self, samples: Vec<Sample>, now: Time) {
-        self.poll(now);
+    pub fn on_round(&mut self, samples: Vec<Sample>, lane_times: Vec<Duration>, cx: &mut Context) {
+        self.poll(cx);
+        self.lane_times = lane_times;
         for sample in samples {
             let seen = self.present.entry(sample.partition).or_default();
             match sample.kind {
@@ -50,12 +54,15 @@ impl LoadMeter {
     }
 
     /// Ends the interval if it is over. It needs no timer, since an interval may be of any length.
-    pub fn poll(&mut self, now: Time) {
-        let elapsed = now.since(self.since);
+    pub fn poll(&mut self, cx: &mut Context) {
+        let elapsed = cx.now.since(self.since);
         if elapsed < INTERVAL {
             return;
         }
-        (self.since, self.last) = (now, std::mem::take(&mut self.present));
+        (self.since, self.last) = (cx.now, std::mem::take(&mut self.present));
+        let earlier = std::mem::replace(&mut self.earlier_times, self.lane_times.clone());
+        let worked = self.lane_times.iter().zip(earlier).map(|(now, then)| *now - then).max();
+        cx.note_many(Note::BusiestLaneMicroseconds, worked.unwrap_or_default().as_micros() as u64);
         let share = |count| SAMPLE_PERIOD.div_duration_f32(elapsed) * count as f32;
         let load = |seen: &Seen| Load { writes: share(seen.writes), reads: share(seen.reads) };
         let mut busiest: Vec<_> = self.last.iter().map(|(&id, seen)| (id, load(seen))).collect();

@@ -1,4 +1,7 @@
 //! Spreads a directory before a bulk import fills it, so that its entries need not move afterwards.
+//!
+//! An import that is too large for one partition is cut for its share of the lanes too. Further pieces cost
+//! nothing now, and would each have to be moved under load later.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +10,7 @@ use gridlog_metadata::api::partition_of;
 use gridlog_protocol::{AutoSplit, PartitionId};
 
 use crate::cuts::{Point, Profile};
-use crate::decide::Shards;
+use crate::decide::{Shards, pieces_by_size};
 use crate::interval::{Interval, ancestors, name_in, split_last, volume_path};
 use crate::moves::{Move, Mover, Shared, unused_partitions};
 use crate::requests::{self, Error};
@@ -52,11 +55,11 @@ struct Division {
 }
 
 impl Division {
-    /// For an import that would fill this many partitions. `None` if its directory is spread already.
+    /// Cuts an import into about `wanted` pieces. `None` if its directory is spread already.
     async fn of(
         env: &impl Observer,
         Outline { directory, sample, .. }: Outline,
-        partitions: f64,
+        wanted: usize,
     ) -> Result<Option<Division>, Error> {
         let volume = volume_path(&directory);
         let table = match requests::table(env, volume, Scope::WHOLE).await {
@@ -66,7 +69,6 @@ impl Division {
         if table.subtree(&directory).any(|(_, ranges)| ranges.len() > 1) {
             return Ok(None);
         }
-        let wanted = (partitions / PIECE_SHARE).ceil() as usize;
         let count = wanted.min(Limits::USUAL.most_holders.saturating_sub(table.holders().len()));
         let points = sample.into_iter().map(|path| Point { path, weight: 1.0 });
         let intervals = Profile::new(points.collect()).pieces_to_the_end_of(&directory, count);
@@ -107,11 +109,15 @@ impl Boundaries {
         }
         let (mut shards, mut divisions) = (Shards::of(&view), Vec::new());
         let partition_bytes = view.partition_bytes(&Limits::USUAL) as f64;
+        let held_bytes = view.shards.values().map(|shard| shard.state_bytes);
+        let all_bytes: u64 = held_bytes.chain(outlines.iter().map(|&(_, bytes)| bytes)).sum();
         for (outline, bytes) in outlines {
             let partitions = bytes as f64 / partition_bytes;
+            let for_lanes = pieces_by_size(view.lanes()) as f64 * bytes as f64 / all_bytes as f64;
+            let wanted = (partitions / PIECE_SHARE).ceil().max(for_lanes.round()) as usize;
             if bytes < LEAST_BYTES || partitions < LEAST_SHARE {
                 shards.expect(view.placement.shard_of(partition_of(&outline.directory)), bytes);
-            } else if let Some(division) = Division::of(env, outline, partitions).await? {
+            } else if let Some(division) = Division::of(env, outline, wanted).await? {
                 let source = view.placement.shard_of(division.source);
                 let piece_bytes = bytes / (division.intervals.len() as u64 + 1);
                 shards.expect(source, piece_bytes);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use gridlog_client::{Failure, Reader};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::planner::PlannerStatus;
-use gridlog_protocol::wire::status::ReplicaStatus;
-use gridlog_protocol::{Membership, NodeId, PartitionId, Route, ShardId};
+use gridlog_protocol::wire::status::{ReplicaStatus, Status};
+use gridlog_protocol::{Membership, NodeId, Note, PartitionId, Route, ShardId};
 
 /// What moving entries takes: reads, writes and a clock.
 pub trait Writer: Reader {
@@ -33,9 +33,24 @@ pub struct Statistics {
     pub membership: Arc<Membership>,
     /// Those that answered.
     pub replicas: BTreeMap<NodeId, ReplicaStatus>,
+    /// Their counts of [`Note::BusiestLaneMicroseconds`]. A replica of release 0.3 has none.
+    pub busiest_lanes_us: BTreeMap<NodeId, u64>,
 }
 
 impl Statistics {
+    pub fn of(
+        membership: Arc<Membership>,
+        answers: impl IntoIterator<Item = (NodeId, Status)>,
+    ) -> Statistics {
+        let (mut replicas, mut busiest_lanes_us) = (BTreeMap::new(), BTreeMap::new());
+        for (id, Status { replica, counts, .. }) in answers {
+            let worked_us = counts.get::<str>(Note::BusiestLaneMicroseconds.into());
+            busiest_lanes_us.extend(worked_us.map(|&it| (id, it)));
+            replicas.extend(replica.map(|it| (id, it)));
+        }
+        Statistics { membership, replicas, busiest_lanes_us }
+    }
+
     /// Whether a replica of `shard` has diverged, by its own word or, if it is down, by the log's.
     pub fn has_divergence(&self, shard: ShardId) -> bool {
         let says_so = |node| self.replicas.get(&node).is_some_and(|it| it.diverged);

@@ -8,6 +8,7 @@
 //! [`run`] repeats three steps:
 //!
 //! 1. `scan` and `observe` read the replicas' statistics, their samples and the routing tables into a `View`.
+//!    `busyness` corrects its loads by how long the lanes have really worked.
 //! 2. `decide` turns the view into jobs. It is pure, and `cuts` chooses where to cut.
 //! 3. `moves` carries out each job, as many small transfers.
 //!
@@ -15,6 +16,7 @@
 //! real cluster. [`split_at`] and [`Boundaries`] make the splits that people and imports ask for.
 
 mod boundaries;
+mod busyness;
 mod cuts;
 mod decide;
 mod environment;

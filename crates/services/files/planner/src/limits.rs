@@ -76,7 +76,7 @@ impl Limits {
         shares_bytes: 8 << 20,
         partition_bytes: 1 << 30,
         busy: 0.25,
-        least_piece: 0.04,
+        least_piece: 0.015,
         most_pieces: 32,
         most_holders: 448,
         most_split_directories: MAX_SPLIT_DIRECTORIES / 4 * 3,

@@ -91,8 +91,7 @@ impl Observer for Live {
         if latest.is_none_or(|latest| latest > membership.epoch) {
             membership = admin::membership(&self.cluster).await.ok()?;
         }
-        let replicas = answers.into_iter().flatten().filter_map(|(id, it)| Some((id, it.replica?)));
-        Some(Statistics { membership, replicas: replicas.collect() })
+        Some(Statistics::of(membership, answers.into_iter().flatten()))
     }
 
     async fn samples(&self, replica: NodeId, partition: PartitionId) -> Vec<Sample> {

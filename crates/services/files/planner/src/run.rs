@@ -12,6 +12,7 @@ use gridlog_client::Failure;
 use gridlog_protocol::wire::planner::PlannerCounts;
 use gridlog_protocol::{AutoSplit, Placement, ShardId};
 
+use crate::busyness::{Busyness, FULL_THREAD};
 use crate::decide::{self, Destination, Facts, Flow, History, Job, Reason, Shards};
 use crate::moves::{Move, Mover, Progress, Shared, unused_partitions};
 use crate::report::Reporter;
@@ -23,9 +24,9 @@ use crate::{Limits, Observer, Writer, observe};
 /// Each round connects to every replica. So for each this many, a round takes its usual time once more.
 const REPLICAS_PER_ROUND: u32 = 128;
 
-/// A partition with this estimated load fills its thread. Flow control may then keep its queue at the
+/// A partition with this load fills its thread. Flow control may then keep its queue at the
 /// batchers, where the replica's backlog does not show it.
-const SATURATED_LOAD: f32 = 0.5;
+const SATURATED_LOAD: f32 = 0.9 * FULL_THREAD;
 
 /// Plans for ever, within the limits that the cluster's `auto-split` setting selects. It may be
 /// dropped at any time.
@@ -36,8 +37,8 @@ pub async fn run(env: &impl Observer) {
 /// The same with other limits in place of the usual ones, so that a test can reach them quickly.
 pub async fn run_within(env: &impl Observer, usual: Limits) {
     let (shared, mut running) = (Shared::default(), FuturesUnordered::new());
-    let (mode, scanner, history, reporter, moving) = Default::default();
-    let mut planner = Planner { usual, mode, replicas: 0, scanner, history, reporter, moving };
+    let (mode, busyness, scanner, history, reporter, moving) = Default::default();
+    let mut planner = Planner { usual, mode, replicas: 0, busyness, scanner, history, reporter, moving };
     loop {
         let (round, ended) = alongside(&mut running, planner.round(env, &shared)).await;
         ended.into_iter().for_each(|ended| planner.on_ended(env, ended, &shared));
@@ -73,6 +74,7 @@ struct Planner {
     mode: Option<AutoSplit>,
     /// How many answered in the last round.
     replicas: u32,
+    busyness: Busyness,
     scanner: Scanner,
     history: History,
     reporter: Reporter,
@@ -129,6 +131,7 @@ impl Planner {
         self.replicas = statistics.replicas.len() as u32;
         self.mode = Some(statistics.membership.settings.auto_split());
         let (limits, mut view) = (self.limits(), View::of(&statistics));
+        self.busyness.correct(&mut view, &statistics);
         if self.mode == Some(AutoSplit::Stress) {
             // Its cuts need not gain anything, so they do not wait for cores to spare.
             view.shards.values_mut().for_each(|shard| shard.cores = f32::INFINITY);

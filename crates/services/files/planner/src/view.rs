@@ -51,6 +51,8 @@ pub struct Shard {
     /// How many of its lanes can run at once, on the replica that has the fewest cores.
     pub cores: f32,
     pub load: f32,
+    /// How many times the replicas' estimates its loads are. See [`crate::busyness`].
+    pub slowness: f32,
     pub state_bytes: u64,
     pub limit_bytes: u64,
     /// Some of its volumes are stopped.
@@ -124,6 +126,7 @@ impl View {
             lanes,
             cores: f32::INFINITY,
             load: 0.0,
+            slowness: 1.0,
             state_bytes: 0,
             limit_bytes,
             is_full,
@@ -145,6 +148,21 @@ impl View {
         if replicas.iter().all(|(_, replica)| replica.backlog > LONG_BACKLOG) {
             self.overloaded.insert(id);
         }
+    }
+
+    /// Multiplies the loads on each of these shards.
+    pub fn slow_down(&mut self, slowness: &BTreeMap<ShardId, f32>) {
+        let of = |shard| slowness.get(&shard).copied().unwrap_or(1.0);
+        self.loads.iter_mut().for_each(|(&id, load)| *load *= of(self.placement.shard_of(id)));
+        for (&id, shard) in &mut self.shards {
+            (shard.load, shard.slowness) = (shard.load * of(id), of(id));
+        }
+    }
+
+    /// A partition's load as it was estimated, which follows the number of requests that it has served.
+    pub fn rate_of(&self, partition: PartitionId) -> f32 {
+        let shard = self.shards.get(&self.placement.shard_of(partition));
+        self.load_of(partition) / shard.map_or(1.0, |it| it.slowness)
     }
 
     pub fn load_of(&self, partition: PartitionId) -> f32 {
@@ -302,7 +320,7 @@ mod tests {
                 (NodeId(id), status)
             });
             let (membership, replicas) = (membership.clone().into(), replicas.into());
-            let view = View::of(&Statistics { membership, replicas });
+            let view = View::of(&Statistics { replicas, ..Statistics::of(membership, []) });
             assert_eq!(view.is_down(PartitionId(1)), has_diverged);
         }
     }
@@ -315,6 +333,7 @@ mod tests {
         let mut status = ReplicaStatus { serving: true, ..Default::default() };
         status.loads.lanes = 1;
         let (membership, replicas) = (membership.into(), [(NodeId(1), status)].into());
-        assert!(View::of(&Statistics { membership, replicas }).is_down(PartitionId(1)));
+        let statistics = Statistics { replicas, ..Statistics::of(membership, []) };
+        assert!(View::of(&statistics).is_down(PartitionId(1)));
     }
 }

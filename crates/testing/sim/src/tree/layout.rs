@@ -121,7 +121,8 @@ impl Observer for Simulated {
         let membership = membership.await;
         let replicas = membership.nodes.iter().filter(|(_, member)| member.shard.is_some());
         let answers = join_all(replicas.map(|(&id, _)| self.status(id))).await;
-        Some(Statistics { replicas: answers.into_iter().flatten().collect(), membership })
+        let replicas = answers.into_iter().flatten().collect();
+        Some(Statistics { replicas, ..Statistics::of(membership, []) })
     }
 
     async fn samples(&self, replica: NodeId, partition: PartitionId) -> Vec<Sample> {

@@ -141,7 +141,7 @@ impl History {
             let known = self.volumes.entry(path.clone()).or_default();
             known.observe(&volume.table, &mut room, limits, now);
             known.trials.observe(
-                volume.parts.keys().map(|&id| view.load_of(id)).sum(),
+                volume.parts.keys().map(|&id| view.rate_of(id)).sum(),
                 limits,
                 now,
             );

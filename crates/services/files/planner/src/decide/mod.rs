@@ -1,6 +1,7 @@
 //! The planner's decisions, as pure functions of a [`View`] and of the [`History`] before it.
 //!
 //! - [`split`] cuts partitions that are too large or too busy, and [`directories`] groups their samples.
+//! - [`packing`] says which are too busy, and how many pieces the lanes need.
 //! - [`even`] moves pieces off a shard that has too much.
 //! - [`merge`] undoes splits that are no longer of use.
 //! - [`trial`] undoes a cut that has made a volume slower.
@@ -14,6 +15,7 @@ mod directories;
 mod even;
 mod history;
 mod merge;
+mod packing;
 mod shards;
 mod split;
 #[cfg(test)]
@@ -27,8 +29,8 @@ use gridlog_protocol::{PartitionId, ShardId};
 
 pub use self::even::on_full_shards;
 pub use self::history::History;
+pub use self::packing::{pieces_by_size, too_busy};
 pub use self::shards::{Flow, MOST_FILL, Shards};
-pub use self::split::too_busy;
 use crate::Limits;
 use crate::interval::Interval;
 use crate::view::{View, Volume};

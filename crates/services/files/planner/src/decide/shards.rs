@@ -9,6 +9,7 @@ use std::ops::Index;
 use gridlog_metadata::api::MAX_HOLDERS;
 use gridlog_protocol::{PartitionId, ShardId};
 
+use super::packing::{fair_load, pieces_per_lane};
 use super::{Destination, Facts};
 use crate::view::{Shard, View, Volume};
 
@@ -20,6 +21,9 @@ pub(super) const TIDY_FILL: f32 = 0.75;
 pub const MOST_FILL: f32 = 0.8;
 /// Those pieces may fill a shard that has room up to this. No volume stays stopped below it.
 pub(super) const RELIEF_FILL: f32 = 0.845;
+
+/// A piece joins a part for load only if the two then have less than this share of a lane's fair load.
+const JOINED_LOAD: f32 = 0.9;
 
 /// What a piece is moved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,6 +136,8 @@ pub(super) struct Holders<'a> {
     count: usize,
     /// The size of each that can take part in a move.
     by_shard: BTreeMap<ShardId, BTreeMap<PartitionId, u64>>,
+    /// The load that has been placed on each.
+    added_loads: BTreeMap<PartitionId, f32>,
 }
 
 impl<'a> Holders<'a> {
@@ -144,7 +150,28 @@ impl<'a> Holders<'a> {
             }
         }
         let partition_bytes = view.partition_bytes(limits);
-        Holders { facts, volume, partition_bytes, count: volume.parts.len(), by_shard }
+        let (count, added_loads) = (volume.parts.len(), BTreeMap::new());
+        Holders { facts, volume, partition_bytes, count, by_shard, added_loads }
+    }
+
+    pub fn has_any_on(&self, shard: ShardId) -> bool {
+        self.by_shard.contains_key(&shard)
+    }
+
+    /// A part that a busy piece can join, if the volume has as many on `shard` as its lanes need.
+    pub fn idlest_on(&self, shard: ShardId, piece: Flow) -> Option<Destination> {
+        let Facts { view, history, limits, .. } = self.facts;
+        let (there, lanes) = (self.by_shard.get(&shard)?, view.shards[&shard].lanes);
+        let load = |id| view.load_of(id) + self.added_loads.get(&id).unwrap_or(&0.0) + piece.load;
+        let most_load = fair_load(view, limits, shard) * JOINED_LOAD;
+        let fitting = there.iter().filter(|&(&id, &bytes)| {
+            there.len() >= (lanes * pieces_per_lane(lanes)) as usize
+                && (id != piece.source && load(id) <= most_load)
+                && bytes + piece.bytes <= self.partition_bytes
+                && history.last_failure(Destination::Partition(id)).is_none()
+        });
+        let idlest = fitting.map(|(&id, _)| id).min_by(|&a, &b| load(a).total_cmp(&load(b)));
+        idlest.map(Destination::Partition)
     }
 
     /// How many more partitions the volume should get.
@@ -223,10 +250,13 @@ impl<'a> Holders<'a> {
         others.min_by_key(|&(&id, &size)| (suspicion(id), size)).map(|(&id, _)| id)
     }
 
-    pub fn add(&mut self, shard: ShardId, to: Destination, bytes: u64) {
+    pub fn add(&mut self, shard: ShardId, to: Destination, piece: Flow) {
         let there = self.by_shard.entry(shard).or_default();
         match to {
-            Destination::Partition(id) => *there.entry(id).or_default() += bytes,
+            Destination::Partition(id) => {
+                *there.entry(id).or_default() += piece.bytes;
+                *self.added_loads.entry(id).or_default() += piece.load;
+            }
             Destination::UnusedOn(_) => self.count += 1,
         }
     }

@@ -1,11 +1,13 @@
 //! Cuts partitions that are too busy or too large.
 
 use std::cell::Cell;
+use std::cmp::Reverse;
 
 use gridlog_metadata::api::partition_of;
 use gridlog_protocol::{PartitionId, ShardId};
 
 use super::directories::Directories;
+use super::packing::{fair_load, pieces_per_lane, too_busy};
 use super::shards::{CROWDED_FILL, Flow, Holders, MOST_FILL, Purpose, Shards};
 use super::{Destination, Facts, Job, Piece, Reason};
 use crate::Limits;
@@ -17,20 +19,12 @@ use crate::view::{Request, View, Volume};
 /// A whole volume is split only if it has this many times a lane's fair load, so that no placement
 /// on lanes could even things out. The first cut is what makes its renames and quotas dearer.
 const FIRST_SPLIT_AT: f32 = 1.25;
-/// Once a volume is spread, further cuts cost little, and smaller pieces pack better.
-const FURTHER_SPLITS_AT: f32 = 0.8;
-/// A part of a spread volume is cut from this share of [`Limits::busy`], since its load counts each
-/// transaction as a plain write. It is above the load at which parts are merged.
-const FURTHER_BUSY_SHARE: f32 = 0.6;
 /// Hot directories are cut out unless they have over this share of the load. They may then be most of the
 /// partition, which an ordinary cut leaves partly in place.
 const MOST_HOT_SHARE: f64 = 0.9;
-/// The number of pieces that each lane should have if one volume had all the load. With fewer, a
-/// lane that has one piece more than its neighbours is much busier than they are.
-const PIECES_PER_LANE: f32 = 4.0;
-/// A partition that is cut keeps up to this share of a lane's fair load, so that less is moved. It is
-/// below [`FURTHER_SPLITS_AT`] by more than the usual error of a cut.
-const KEPT_LOAD: f32 = 0.7;
+/// A shard is given pieces until its lanes have this share of [`Limits::busy`], before another gets any.
+/// That is below the load at which parts would leave it again.
+const FILLED_SHARE: f32 = 0.8;
 /// A split must bring the busiest piece down to this share of the present load.
 const WORTHWHILE: f32 = 0.8;
 /// What a rename between two partitions costs each of them, in local renames. Beside its work, this
@@ -45,13 +39,6 @@ pub(super) const PIECE_SHARE: f64 = 0.6;
 /// If this share of a large partition's requests are beyond this share of its entries, names are
 /// rising. Only that tail is then moved, and the new partition fills by itself.
 const RISING_SHARE: f64 = 0.9;
-
-/// The partitions whose samples a decision may need.
-pub fn too_busy(view: &View, limits: &Limits) -> Vec<PartitionId> {
-    let least = (limits.busy * FURTHER_BUSY_SHARE).max(view.fair_load() * FURTHER_SPLITS_AT);
-    let busy = view.loads.iter().filter(|&(_, &load)| load > least && view.lanes() > 1);
-    busy.map(|(&partition, _)| partition).collect()
-}
 
 /// The partitions that are too large, and that a piece could leave.
 pub fn too_large(facts: Facts<'_>, shards: &Shards) -> impl Iterator<Item = PartitionId> {
@@ -72,9 +59,11 @@ pub fn too_large(facts: Facts<'_>, shards: &Shards) -> impl Iterator<Item = Part
 /// where an even cut moves most of a partition's entries.
 pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) -> Option<Job> {
     let Facts { view, history, limits, .. } = facts;
-    let least = limits.busy.max(view.fair_load() * FIRST_SPLIT_AT);
-    let is_busy = |id: &PartitionId| {
-        volume.parts.contains_key(id) && (volume.parts.len() > 1 || view.load_of(*id) > least)
+    let is_busy = |&id: &PartitionId| {
+        let fair = || fair_load(view, limits, view.placement.shard_of(id));
+        volume.parts.contains_key(&id)
+            && (volume.parts.len() > 1
+                || view.load_of(id) > limits.busy.max(fair() * FIRST_SPLIT_AT))
     };
     let has_rows = volume.table.directories.len() < limits.most_split_directories as usize;
     let busy = too_busy(view, limits).into_iter().filter(is_busy);
@@ -88,7 +77,7 @@ pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) 
         if forecast.work > COSTLY_WORK && volume.parts.len() == 1 {
             let load =
                 Some(view.load_of(partition)).filter(|&it| it > limits.busy * COSTLY_CUTS_AT)?;
-            expected_load.set(Some(load * forecast.samples));
+            expected_load.set(Some(load / view.shard_of(partition)?.1.slowness * forecast.samples));
         }
         Some(cut)
     };
@@ -146,8 +135,10 @@ fn job(
         // The places were chosen for even pieces, and a cut can be far from even. A piece that joined a
         // part with more entries than it leaves could be sent back.
         let is_final = |&(_, to): &_| match to {
-            Destination::Partition(id) => (volume.parts[&id].entries as f64) < kept,
-            Destination::UnusedOn(_) => true,
+            Destination::Partition(id) if purpose == Purpose::Room => {
+                (volume.parts[&id].entries as f64) < kept
+            }
+            _ => true,
         };
         for (interval, place) in intervals.into_iter().zip(places) {
             let Some((shard, to)) = place.filter(is_final) else { continue };
@@ -166,10 +157,11 @@ fn entries_outside(view: &View, partition: PartitionId, pieces: &[Interval]) -> 
 }
 
 /// Takes `count` pieces like `piece` off their shard, and gives each to the shard that then has
-/// least. Neighbouring pieces go to different shards where those are level.
+/// least. Neighbouring pieces go to different shards where those are level. For load, shards whose lanes
+/// would not be busy count as level: the piece's own comes first, and then those that the volume uses.
 fn deal(
     facts: Facts<'_>,
-    Flow { source, from, bytes, load, .. }: Flow,
+    piece @ Flow { source, from, bytes, load, .. }: Flow,
     count: usize,
     purpose: Purpose,
     holders: &mut Holders<'_>,
@@ -185,16 +177,20 @@ fn deal(
         let places = shards.iter().filter_map(|(id, shard)| {
             let grown = shard.with(bytes, load);
             let is_stopped = shard.is_full && purpose == Purpose::Room;
-            let to = holders.place_for(source, id, bytes, purpose);
+            let joined = (purpose == Purpose::Rate).then(|| holders.idlest_on(id, piece)).flatten();
+            let to = joined.or_else(|| holders.place_for(source, id, bytes, purpose));
             let to = to.filter(|_| !is_stopped && (id == from || grown.fill() <= most_fill))?;
             // A cut for load often fails for the load itself, which says nothing about a shard.
             let suspicion =
                 (purpose == Purpose::Room).then(|| facts.history.suspicion(source, to).failed_at);
-            Some((suspicion, purpose.of(&grown), (id, to)))
+            let has = purpose.of(&grown);
+            let is_spare = purpose == Purpose::Rate && has <= facts.limits.busy * FILLED_SHARE;
+            let nearness = is_spare.then(|| (id == from, holders.has_any_on(id)));
+            Some(((suspicion, Reverse(nearness)), has, (id, to)))
         });
         let best = places.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|it| it.2);
         shards.add(best.map_or(from, |(id, _)| id), bytes, load);
-        best.inspect(|&(id, to)| holders.add(id, to, bytes))
+        best.inspect(|&(id, to)| holders.add(id, to, piece))
     };
     (0..count).map(place_one).collect()
 }
@@ -210,6 +206,8 @@ struct Busy<'a> {
     later: &'a [Request],
     /// Its load, in pieces of the usual size.
     load_in_pieces: f32,
+    /// The share of its load that it may keep: a lane's fair load, less one piece.
+    most_kept: f64,
     most_pieces: usize,
 }
 
@@ -220,9 +218,11 @@ impl<'a> Busy<'a> {
         partition: PartitionId,
         most_pieces: usize,
     ) -> Option<Self> {
-        let earlier = history.requests_before(partition, view.shard_of(partition)?.1.serial)?;
+        let (id, shard) = view.shard_of(partition)?;
+        let earlier = history.requests_before(partition, shard.serial)?;
         let table = &view.volumes[volume].table;
-        let piece = limits.least_piece.max(view.fair_load() / PIECES_PER_LANE);
+        let (fair, load) = (fair_load(view, limits, id), view.load_of(partition));
+        let piece = fair / pieces_per_lane(shard.lanes) as f32;
         Some(Busy {
             view,
             table,
@@ -230,7 +230,8 @@ impl<'a> Busy<'a> {
             later: view.requests.get(&partition).filter(|later| !later.is_empty())?,
             earlier: Directories::of(earlier, volume, table, partition),
             earlier_samples: earlier.len(),
-            load_in_pieces: view.load_of(partition) / piece,
+            load_in_pieces: load / piece.max(limits.least_piece),
+            most_kept: f64::from((fair - piece) / load).min(0.5),
             most_pieces,
         })
     }
@@ -244,13 +245,12 @@ impl<'a> Busy<'a> {
     }
 
     fn cut_evenly(&self) -> Option<(Cut, Forecast)> {
-        let &Busy { view, partition, most_pieces: most, .. } = self;
+        let &Busy { view, most_kept, most_pieces: most, .. } = self;
         let profile = self.earlier.profile();
         let wanted = (self.load_in_pieces.round() as usize).clamp(2, most);
         // Renames that cross a cut can outweigh the gain of two pieces, and not that of eight.
         let more =
             |&count: &usize| Some(count * 2).filter(|&it| it <= most.min(view.lanes() as usize));
-        let most_kept = f64::from(view.fair_load() * KEPT_LOAD / view.load_of(partition)).min(0.5);
         // The source keeps more than an even piece only if the cut is then still worthwhile.
         let counts = std::iter::successors(Some(wanted), more);
         let choices = [most_kept, 0.0].map(|kept| counts.clone().map(move |count| (kept, count)));

@@ -41,6 +41,7 @@ impl Scene {
             lanes: 4,
             cores: f32::INFINITY,
             load: 0.0,
+            slowness: 1.0,
             state_bytes: 0,
             limit_bytes,
             is_full: false,

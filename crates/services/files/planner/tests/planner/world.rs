@@ -299,7 +299,7 @@ impl Observer for World {
         };
         let live = membership.nodes.iter().filter(|(_, it)| it.shard != self.dead.get());
         let replicas = live.filter_map(|(&id, it)| Some((id, status(it.shard?))));
-        Some(Statistics { replicas: replicas.collect(), membership: membership.clone() })
+        Some(Statistics { replicas: replicas.collect(), ..Statistics::of(membership.clone(), []) })
     }
 
     async fn samples(&self, _: NodeId, _: PartitionId) -> Vec<Sample> {
