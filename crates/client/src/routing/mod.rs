@@ -27,6 +27,6 @@ pub use self::counts::Counts;
 pub use self::import::{ImportGroups, halves_of};
 pub(crate) use self::operation::is_outcome;
 pub use self::operation::{CallerNumber, Granted, Limits, Operation, Step};
-pub(crate) use self::router::first_route;
 pub use self::page::MOST_OWNERS_WITHOUT_COUNTS;
+pub(crate) use self::router::first_route;
 pub use self::router::{MAX_TOKEN, Router};

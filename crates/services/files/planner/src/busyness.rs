@@ -14,7 +14,10 @@ use crate::view::View;
 
 /// The estimated load that fills a thread on a usual machine. Prices leave out sessions, transactions
 /// and most cache misses.
-pub const FULL_THREAD: f32 = 0.5;
+const FULL_THREAD: f32 = 0.5;
+/// A partition with this load has little time to spare. Flow control may then keep its queue at the
+/// batchers, where the replica's backlog does not show it.
+pub const SATURATED_LOAD: f32 = 0.9 * FULL_THREAD;
 /// A lane that is busier still is doing something else than requests, and no cut would relieve it.
 const MOST_SLOWNESS: f32 = 8.0;
 

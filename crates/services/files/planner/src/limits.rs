@@ -50,13 +50,13 @@ pub struct Limits {
     /// A directory with more ranges than this loses those that are nearly empty.
     pub kept_ranges: usize,
     /// How long a split directory is left alone once it has appeared, so that the rename or the
-    /// move that split it can finish.
+    /// move that split it can finish. A volume's cuts are not judged for as long after a move.
     pub settle: Duration,
     /// How long a boundary stays if this planner made it. A busy spell is remembered about as long.
     pub keep_own_boundary: Duration,
     /// How long any other boundary stays, since an operator or an import may have made it.
     pub keep_other_boundary: Duration,
-    /// How long a volume has to regain its load after a cut that many renames cross.
+    /// How long a cut for load must seem to do harm before it is undone.
     pub trial: Duration,
     /// Splits for load may move a volume twice over at once, and then once in each such period.
     pub move_allowance_period: Duration,

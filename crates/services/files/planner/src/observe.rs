@@ -5,20 +5,25 @@ use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, stream};
 use gridlog_client::Reader;
-use gridlog_metadata::api::Sizes;
+use gridlog_metadata::api::{Answer, Op, Quota, Sizes};
 use gridlog_protocol::PartitionId;
 
-use crate::Observer;
 use crate::cuts::Point;
 use crate::interval::{Interval, Names, ancestors, join, split_last, tree_order};
 use crate::limits::MAX_CUT_DEPTH;
 use crate::requests::{self, Error};
 use crate::table::Span;
 use crate::view::{Part, Request, View, Volume};
+use crate::{Limits, Observer, decide};
 
 const READS_AT_ONCE: usize = 16;
 /// About how many points describe the contents of a partition.
 const POINTS: u64 = 256;
+/// A directory's quota matters if one in this many of a partition's samples adds a name below it.
+const QUOTA_SAMPLES_DIVISOR: usize = 50;
+/// With less room than this many names, or this fraction of the bytes, holders would keep running out of escrow.
+const LEAST_FREE_NAMES: u64 = 4096;
+const FREE_BYTES_DIVISOR: u64 = 100;
 
 pub async fn add_requests(env: &impl Observer, view: &mut View, partitions: Vec<PartitionId>) {
     let sampled = each(partitions, async |&id| {
@@ -26,6 +31,32 @@ pub async fn add_requests(env: &impl Observer, view: &mut View, partitions: Vec<
         Some(samples.iter().map(Request::of).collect())
     });
     view.requests = sampled.await;
+}
+
+/// Reads the quotas that a cut of a busy partition could pass through. That of a directory which is spread
+/// already is left out: it would take a count, and the [samples](crate::decide) show what it costs.
+pub async fn add_full_quotas(env: &impl Reader, view: &mut View, limits: &Limits) {
+    let mut asked = Vec::new();
+    for id in decide::too_busy(view, limits) {
+        let requests = view.requests.get(&id).map_or(&[][..], |it| it);
+        let paths = requests.iter().filter(|it| it.adds_name).filter_map(|it| it.path.as_deref());
+        let mut added = BTreeMap::<&str, usize>::new();
+        paths.flat_map(ancestors).for_each(|directory| *added.entry(directory).or_default() += 1);
+        added.retain(|_, count| *count * QUOTA_SAMPLES_DIVISOR > requests.len());
+        asked.extend(added.into_keys().take(QUOTA_SAMPLES_DIVISOR).map(|it| (it.to_owned(), id)));
+    }
+    let full = each(asked, async |(path, id)| {
+        let Ok(Answer::Quota(quota)) = requests::read(env, *id, Op::QuotaGet { path }).await else {
+            return None;
+        };
+        is_nearly_full(quota).then_some(())
+    });
+    view.full_quotas = full.await.into_keys().map(|(path, _)| path).collect();
+}
+
+fn is_nearly_full(Quota { names, bytes, used_names, used_bytes }: Quota) -> bool {
+    names.is_some_and(|most| most.saturating_sub(used_names) < LEAST_FREE_NAMES)
+        || bytes.is_some_and(|most| most.saturating_sub(used_bytes) < most / FREE_BYTES_DIVISOR)
 }
 
 /// Finds where the entries lie in the largest volume of each of `partitions`.

@@ -12,7 +12,7 @@ use gridlog_client::Failure;
 use gridlog_protocol::wire::planner::PlannerCounts;
 use gridlog_protocol::{AutoSplit, Placement, ShardId};
 
-use crate::busyness::{Busyness, FULL_THREAD};
+use crate::busyness::{Busyness, SATURATED_LOAD};
 use crate::decide::{self, Destination, Facts, Flow, History, Job, Reason, Shards};
 use crate::moves::{Move, Mover, Progress, Shared, unused_partitions};
 use crate::report::Reporter;
@@ -24,10 +24,6 @@ use crate::{Limits, Observer, Writer, observe};
 /// Each round connects to every replica. So for each this many, a round takes its usual time once more.
 const REPLICAS_PER_ROUND: u32 = 128;
 
-/// A partition with this load fills its thread. Flow control may then keep its queue at the
-/// batchers, where the replica's backlog does not show it.
-const SATURATED_LOAD: f32 = 0.9 * FULL_THREAD;
-
 /// Plans for ever, within the limits that the cluster's `auto-split` setting selects. It may be
 /// dropped at any time.
 pub async fn run(env: &impl Observer) {
@@ -38,7 +34,8 @@ pub async fn run(env: &impl Observer) {
 pub async fn run_within(env: &impl Observer, usual: Limits) {
     let (shared, mut running) = (Shared::default(), FuturesUnordered::new());
     let (mode, busyness, scanner, history, reporter, moving) = Default::default();
-    let mut planner = Planner { usual, mode, replicas: 0, busyness, scanner, history, reporter, moving };
+    let mut planner =
+        Planner { usual, mode, replicas: 0, busyness, scanner, history, reporter, moving };
     loop {
         let (round, ended) = alongside(&mut running, planner.round(env, &shared)).await;
         ended.into_iter().for_each(|ended| planner.on_ended(env, ended, &shared));
@@ -150,6 +147,9 @@ impl Planner {
         let busy = decide::too_busy(&view, &limits).into_iter();
         sampled.extend(busy.filter(|&id| view.largest_in(id).is_some()).chain(to_cut.clone()));
         observe::add_requests(env, &mut view, sampled.into_iter().collect()).await;
+        if !is_paused {
+            observe::add_full_quotas(env, &mut view, &limits).await;
+        }
         observe::add_contents(env, &mut view, to_cut).await;
 
         let now = env.now();

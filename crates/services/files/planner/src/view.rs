@@ -38,6 +38,8 @@ pub struct View {
     pub volumes: BTreeMap<String, Volume>,
     /// The latest requests of the busy partitions.
     pub requests: BTreeMap<PartitionId, Vec<Request>>,
+    /// The directories in which those requests add many names, and whose quotas are nearly full.
+    pub full_quotas: BTreeSet<String>,
     /// Where the entries lie in the partitions that are to be cut for room.
     pub contents: BTreeMap<PartitionId, Vec<Point>>,
 }
@@ -84,13 +86,25 @@ pub struct Request {
     /// A rename's target.
     pub target: Option<String>,
     pub is_list: bool,
+    pub adds_name: bool,
 }
 
 impl View {
     pub fn empty(placement: Placement) -> View {
-        let (shards, overloaded, loads, sizes, homes, volumes, requests, contents) =
+        let (shards, overloaded, loads, sizes, homes, volumes, requests, full_quotas, contents) =
             Default::default();
-        View { placement, shards, overloaded, loads, sizes, homes, volumes, requests, contents }
+        View {
+            placement,
+            shards,
+            overloaded,
+            loads,
+            sizes,
+            homes,
+            volumes,
+            requests,
+            full_quotas,
+            contents,
+        }
     }
 
     /// The part that the replicas' statistics give.
@@ -274,6 +288,8 @@ impl Request {
     pub fn of(sample: &Sample) -> Request {
         let command = decode_command(&sample.request);
         let is_list = matches!(command, Ok((Op::List { .. } | Op::ListFull { .. }, _)));
+        let adds_name =
+            command.as_ref().is_ok_and(|(op, _)| matches!(op.general(), Op::Make { .. }));
         let (path, target) = match command {
             Ok((op, _)) if op.is_about_layout() => (None, None),
             Ok((Op::List { path, after, .. } | Op::ListFull { path, after, .. }, _)) => {
@@ -288,7 +304,12 @@ impl Request {
             gridlog_metadata::Path::parse(plain).is_ok_and(|it| !it.is_root())
                 && volume_path(path) != path
         };
-        Request { path: path.filter(is_usable), target: target.filter(is_usable), is_list }
+        Request {
+            path: path.filter(is_usable),
+            target: target.filter(is_usable),
+            is_list,
+            adds_name,
+        }
     }
 
     pub fn path_in(&self, volume: &str) -> Option<&str> {

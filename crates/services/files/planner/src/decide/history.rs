@@ -140,11 +140,7 @@ impl History {
         for (path, volume) in &view.volumes {
             let known = self.volumes.entry(path.clone()).or_default();
             known.observe(&volume.table, &mut room, limits, now);
-            known.trials.observe(
-                volume.parts.keys().map(|&id| view.rate_of(id)).sum(),
-                limits,
-                now,
-            );
+            known.trials.observe(view, path, limits, now);
         }
         let forgiven = elapsed.div_duration_f32(limits.move_allowance_period);
         self.volumes.retain(|path, volume| {
@@ -182,11 +178,10 @@ impl History {
             }
         }
         volume.turns.insert(job.reason, now);
-        if let Some(load) = job.expected_load.filter(|_| moved > 0.0) {
-            volume.trials.begin(load, limits, now);
+        if moved > 0.0 {
+            volume.trials.on_moved(job, limits, now);
         }
         match job.reason {
-            Reason::CutDidNotHelp if moved > 0.0 => volume.trials.on_undone(limits, now),
             Reason::SpareDirectories => {
                 let splits = job.merges.iter().map(|directory| key(directory, ""));
                 let known = splits.filter(|split| volume.kept_until.contains_key(split));

@@ -4,7 +4,7 @@
 //! - [`packing`] says which are too busy, and how many pieces the lanes need.
 //! - [`even`] moves pieces off a shard that has too much.
 //! - [`merge`] undoes splits that are no longer of use.
-//! - [`trial`] undoes a cut that has made a volume slower.
+//! - [`trial`] undoes a cut that has made a volume slower, and [`harm`] finds such cuts in the samples.
 //! - [`shards`] says where a piece can go, and counts what is on its way.
 //!
 //! A volume has at most one job at a time. Nothing waits for anything else to succeed or to cease:
@@ -13,6 +13,7 @@
 
 mod directories;
 mod even;
+mod harm;
 mod history;
 mod merge;
 mod packing;
@@ -31,6 +32,7 @@ pub use self::even::on_full_shards;
 pub use self::history::History;
 pub use self::packing::{pieces_by_size, too_busy};
 pub use self::shards::{Flow, MOST_FILL, Shards};
+use self::trial::Baseline;
 use crate::Limits;
 use crate::interval::Interval;
 use crate::view::{View, Volume};
@@ -48,8 +50,8 @@ pub struct Job {
     /// Once the pieces have moved, the split directories at and below these are merged. For
     /// [`Reason::ManyRanges`], only the small ranges of these are.
     pub merges: Vec<String>,
-    /// For a cut that is [on trial](trial): the load that the volume should still carry afterwards.
-    pub expected_load: Option<f32>,
+    /// For a whole volume's first cut for load, which is then [on trial](trial).
+    pub baseline: Option<Baseline>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,8 +74,8 @@ impl Reason {
 
 impl Job {
     fn new(volume: &str, reason: Reason) -> Job {
-        let (pieces, flows, merges, expected_load) = Default::default();
-        Job { volume: volume.into(), reason, pieces, flows, merges, expected_load }
+        let (pieces, flows, merges, baseline) = Default::default();
+        Job { volume: volume.into(), reason, pieces, flows, merges, baseline }
     }
 
     /// A job that moves what the source of `flow` has of one interval.

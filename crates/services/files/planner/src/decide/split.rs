@@ -9,6 +9,7 @@ use gridlog_protocol::{PartitionId, ShardId};
 use super::directories::Directories;
 use super::packing::{fair_load, pieces_per_lane, too_busy};
 use super::shards::{CROWDED_FILL, Flow, Holders, MOST_FILL, Purpose, Shards};
+use super::trial::Baseline;
 use super::{Destination, Facts, Job, Piece, Reason};
 use crate::Limits;
 use crate::cuts::Profile;
@@ -29,9 +30,9 @@ const FILLED_SHARE: f32 = 0.8;
 const WORTHWHILE: f32 = 0.8;
 /// What a rename between two partitions costs each of them, in local renames. Beside its work, this
 /// allows for its second trip through the log, which keeps within the latency limit only on lanes with time to spare.
-const TRANSACTION_COST: f32 = 8.0;
+pub(super) const TRANSACTION_COST: f32 = 8.0;
 /// A cut is *costly* if the renames that cross it would multiply the work by more than this. It then waits
-/// for this many times the usual load, since it makes those renames slower, and is put [on trial](super::trial).
+/// for this many times the usual load, since it makes those renames slower, and must [regain its rate](super::trial).
 const COSTLY_WORK: f32 = 1.75;
 const COSTLY_CUTS_AT: f32 = 2.0;
 /// A partition that is too large is cut into pieces of at most this share of the limit.
@@ -68,16 +69,19 @@ pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) 
     let has_rows = volume.table.directories.len() < limits.most_split_directories as usize;
     let busy = too_busy(view, limits).into_iter().filter(is_busy);
     let busy = busy.filter(|_| has_rows && history.may_move_for_load(path, facts.now));
-    let expected_load = Cell::new(None);
+    let baseline = Cell::new(None);
     let cut = |partition, spare: usize, is_even: bool| {
         let most = Some(limits.most_pieces.min(spare + 1)).filter(|_| spare > 0)?;
         let busy = Busy::of(facts, path, partition, most)?;
         let (cut, forecast) =
             if is_even { busy.cut_evenly() } else { busy.cut_out_hot_directories() }?;
-        if forecast.work > COSTLY_WORK && volume.parts.len() == 1 {
-            let load =
-                Some(view.load_of(partition)).filter(|&it| it > limits.busy * COSTLY_CUTS_AT)?;
-            expected_load.set(Some(load / view.shard_of(partition)?.1.slowness * forecast.samples));
+        if volume.parts.len() == 1 {
+            let is_costly = forecast.work > COSTLY_WORK;
+            if is_costly && view.load_of(partition) <= limits.busy * COSTLY_CUTS_AT {
+                return None;
+            }
+            let rate = view.rate_of(partition) * forecast.samples;
+            baseline.set(Some(Baseline { rate, must_be_regained: is_costly }));
         }
         Some(cut)
     };
@@ -85,7 +89,7 @@ pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) 
         let cut = |partition, spare| cut(partition, spare, is_even);
         job(facts, path, Reason::Busy, busy.clone(), cut, shards.clone())
     })?;
-    Some(Job { expected_load: expected_load.get(), ..job })
+    Some(Job { baseline: baseline.get(), ..job })
 }
 
 pub fn for_size(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) -> Option<Job> {
@@ -223,12 +227,14 @@ impl<'a> Busy<'a> {
         let table = &view.volumes[volume].table;
         let (fair, load) = (fair_load(view, limits, id), view.load_of(partition));
         let piece = fair / pieces_per_lane(shard.lanes) as f32;
+        let later = view.requests.get(&partition).filter(|later| !later.is_empty())?;
+        let grouped = |requests| Directories::of(requests, view, volume, partition);
         Some(Busy {
             view,
             table,
             partition,
-            later: view.requests.get(&partition).filter(|later| !later.is_empty())?,
-            earlier: Directories::of(earlier, volume, table, partition),
+            later,
+            earlier: grouped(earlier).before(&grouped(later)),
             earlier_samples: earlier.len(),
             load_in_pieces: load / piece.max(limits.least_piece),
             most_kept: f64::from((fair - piece) / load).min(0.5),

@@ -1,5 +1,7 @@
 //! The planner's decisions over made-up views.
 
+mod harm;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -112,7 +114,7 @@ impl Scene {
 }
 
 fn on(path: String) -> Request {
-    Request { path: Some(path), target: None, is_list: false }
+    Request { path: Some(path), target: None, is_list: false, adds_name: false }
 }
 
 /// A file in one of 64 directories.
@@ -274,21 +276,20 @@ fn a_cut_after_which_the_volume_carries_less_is_undone_and_tried_ever_more_rarel
 }
 
 #[test]
-#[should_panic(expected = "late-harm-of-a-cut-is-not-undone")]
 fn a_cut_is_undone_if_the_volume_falls_behind_at_half_its_load_after_the_trial() {
     let mut scene = Scene::new();
     scene.load(home(), 1.0);
     let job = scene.after_sampling(a_rename_in(4)).unwrap();
     scene.history.on_job_ended(&job, 0.9, &Limits::USUAL, scene.now);
     (1..16).for_each(|step| scene.hold(beside_home(step), 0, &[]));
-    let each = job.expected_load.unwrap() / 16.0;
+    let each = job.baseline.unwrap().rate / 16.0;
     (0..16).for_each(|step| scene.load(beside_home(step), each));
     assert_eq!(scene.after(SECOND), None);
 
     (0..16).for_each(|step| scene.load(beside_home(step), each / 2.0));
     scene.view.overloaded = scene.view.shards.keys().copied().collect();
     let reason = (0..30).find_map(|_| scene.after(MINUTE)).map(|job| job.reason);
-    assert_eq!(reason, Some(Reason::CutDidNotHelp), "late-harm-of-a-cut-is-not-undone");
+    assert_eq!(reason, Some(Reason::CutDidNotHelp));
 }
 
 #[test]
