@@ -50,7 +50,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Commands for two partitions](partitions-and-halves.md), and [sharing them between tenants](sharing-transactions.md)
 - [Spreading one directory tree over many partitions](one-tree.md): the overall design
 - [How a partition holds a part of a tree](split-directories.md), and [exact quotas over many partitions](escrow-and-counts.md)
-- [Deciding where to cut a volume](planner.md), [a planner that cannot stick](a-planner-that-cannot-stick.md), [making one tree fast](one-tree-rates.md), [one tree for any workload](one-tree-for-any-workload.md), [spreading under load](spreading-under-load.md), and [spread or whole](spread-or-whole.md)
+- [Deciding where to cut a volume](planner.md), [a planner that cannot stick](a-planner-that-cannot-stick.md), [making one tree fast](one-tree-rates.md), [one tree for any workload](one-tree-for-any-workload.md), [spreading under load](spreading-under-load.md), [spread or whole](spread-or-whole.md), and [judging cuts](judging-cuts.md)
 - [The shard of the home partition as a bottleneck](home-shard.md)
 - [One volume at the peak](one-tree-at-the-peak.md), and a congestion collapse of repeated votes
 - [Regrouping the replica](regrouping-the-replica.md), with a table of the old words that earlier entries use

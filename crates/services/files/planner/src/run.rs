@@ -184,7 +184,12 @@ impl Planner {
             abort: handle,
         };
         self.moving.insert(job.volume.clone(), running);
-        let can_wait = !matches!(reason, Reason::Busy | Reason::CutDidNotHelp) && has_room(view);
+        let is_urgent = match reason {
+            Reason::Busy | Reason::CutDidNotHelp => true,
+            Reason::UnevenShards => job.flows.iter().any(|it| view.overloaded.contains(&it.from)),
+            _ => false,
+        };
+        let can_wait = !is_urgent && has_room(view);
         let full_shards =
             view.shards.iter().filter(|(_, it)| it.is_full).map(|(&id, _)| id).collect();
         Order {

@@ -176,9 +176,9 @@ async fn moves_that_keep_failing_are_reported_until_one_succeeds_or_none_is_trie
 #[tokio::test(start_paused = true)]
 async fn a_cut_for_load_has_many_transfers_in_flight_only_while_its_source_is_overloaded() {
     for (load, backlog, expected, pieces) in [
-        (0.4, Duration::ZERO, 2..=4, 9),
-        (0.4, SECOND, 6..=24, 9),
-        (1.0, Duration::ZERO, 6..=24, 14),
+        (0.4, Duration::ZERO, 2..=4, 5),
+        (0.4, SECOND, 6..=24, 5),
+        (1.0, Duration::ZERO, 6..=24, 11),
     ] {
         let world = World::new(3);
         for file in 0..40_000 {
@@ -220,6 +220,7 @@ async fn a_hot_directory_moves_without_its_neighbours_and_is_not_merged_back() {
         let relieve = async {
             sleep(2 * SECOND + SECOND / 2).await;
             world.load.set(0.1);
+            world.samples.borrow_mut().retain(|it| !it.request.ends_with(b"/only"));
         };
         _ = tokio::join!(timeout(60 * SECOND, run(&world)), relieve);
         assert_eq!(world.table()[0].1, ["", &name, &end]);

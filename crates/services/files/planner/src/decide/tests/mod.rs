@@ -124,30 +124,61 @@ fn scattered(number: u32) -> String {
 }
 
 #[test]
-fn a_volume_that_fills_a_thread_is_cut_between_directories_and_dealt_over_both_shards() {
+fn a_volume_that_would_keep_a_shards_lanes_busy_is_cut_between_directories_and_dealt_over_two() {
     let mut scene = Scene::new();
     scene.load(home(), 1.3);
     let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
-    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 29));
+    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 14));
     assert!(job.pieces.iter().all(|piece| piece.interval.start.len() == "/v/00".len()));
     let away = Destination::UnusedOn(scene.view.placement.shard_of(beside_home(1)));
-    assert_eq!(job.pieces.iter().filter(|piece| piece.to == away).count(), 16);
+    assert_eq!(job.pieces.iter().filter(|piece| piece.to == away).count(), 7);
 }
 
 #[test]
-fn a_volume_that_nearly_fills_a_thread_is_cut_into_pieces_that_are_worth_having() {
+fn a_volume_that_one_shard_can_carry_stays_there_in_at_most_sixteen_partitions() {
+    for lanes in 2..=8 {
+        let mut scene = Scene::new();
+        scene.view.shards.values_mut().for_each(|shard| shard.lanes = lanes);
+        scene.load(home(), 0.35);
+        let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
+        assert!((lanes as usize..16).contains(&job.pieces.len()), "{lanes} lanes: {job:?}");
+        assert!(job.flows.iter().all(|flow| flow.to == flow.from), "{lanes} lanes: {job:?}");
+    }
+}
+
+/// The home partition and further parts on its shard have these loads.
+fn job_for_parts(loads: &[f32]) -> Option<Job> {
     let mut scene = Scene::new();
-    scene.load(home(), 0.88);
-    let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
-    assert_eq!((job.reason, job.pieces.len()), (Reason::Busy, 20));
+    scene.view.shards.retain(|&id, _| id == scene.view.placement.shard_of(home()));
+    for (step, &load) in (0..).step_by(2).zip(loads) {
+        scene.hold(beside_home(step), MIB, &[]);
+        scene.load(beside_home(step), load);
+    }
+    scene.after_sampling(|number| on(scattered(number)))
 }
 
 #[test]
-fn a_partition_with_the_load_of_two_lanes_keeps_over_a_third_of_its_entries() {
+fn a_part_is_cut_only_if_the_lanes_cannot_share_the_parts_evenly() {
+    assert_eq!(job_for_parts(&[0.3, 0.3, 0.3, 0.3]), None);
+    assert_eq!(job_for_parts(&[0.3, 0.2, 0.2, 0.15, 0.15, 0.1, 0.1]), None);
+    assert!(job_for_parts(&[0.29, 0.3, 0.3, 0.3, 0.28]).is_some());
+    assert!(job_for_parts(&[0.4, 0.2, 0.2, 0.2]).is_some());
+}
+
+#[test]
+fn a_piece_joins_an_idle_part_once_the_lanes_have_enough() {
+    let pieces = job_for_parts(&[&[0.45][..], &[0.05; 11]].concat()).unwrap().pieces;
+    let places = BTreeSet::from_iter(pieces.iter().map(|piece| piece.to));
+    assert!(places.iter().all(|it| matches!(it, Destination::Partition(_))), "{places:?}");
+    assert_eq!(places.len(), pieces.len());
+}
+
+#[test]
+fn a_partition_with_the_load_of_two_lanes_keeps_a_third_of_its_entries() {
     let mut scene = Scene::new();
     (0..4).for_each(|step| scene.load(beside_home(step), 0.8));
     let job = scene.after_sampling(|number| on(scattered(number))).unwrap();
-    assert_eq!((&*job.pieces[0].interval.start, job.pieces.len()), ("/v/22", 5));
+    assert_eq!((&*job.pieces[0].interval.start, job.pieces.len()), ("/v/21", 4));
 }
 
 #[test]
@@ -175,7 +206,7 @@ fn a_hot_directory_leaves_before_any_cold_entries_do() {
     let path = |number: u32| if number.is_multiple_of(2) { hot(number) } else { scattered(number) };
     let pieces = scene.after_sampling(|number| on(path(number))).unwrap().pieces;
     let having = |path: String| pieces.iter().filter(|it| it.interval.contains(&path)).count();
-    assert_eq!(pieces.len(), 5);
+    assert_eq!(pieces.len(), 6);
     assert!((0..2000).all(|number| (having(hot(number)), having(scattered(number))) == (1, 0)));
 }
 

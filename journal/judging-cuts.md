@@ -1,0 +1,53 @@
+# Judging cuts
+
+## What had been measured
+
+All at `db916e27`.
+
+- A cut through a full quota took a directory from 300,000 operations a second to a missed p99 at 15,000. Over a quarter of its requests had become transactions, and the cut was never undone.
+- The planner cut a queue between its two ends again and again. The p99 went from 6.5 to 309 ms, and the busiest thread stayed as busy.
+- On throttled replicas, lanes that were 99% busy counted as 14%, and the planner never acted.
+- Two shards took 8.5 µs an operation where one took 6.5, and above 16 holders `quota_get` needs counts. The planner dealt four pieces to each lane of every shard.
+- Twenty million files took 15 s to spread, with a p99 of 40 ms. [The delay follows the bytes that move](spreading-under-load.md), however they are sent.
+
+## The fewest bytes are none
+
+An import of 20 million files was already cut in three for its size, while it was still empty. It is now cut into three pieces for each lane, and at most 16. Their loads differ by chance:
+on six lanes the busiest had 15% of the load, where a lane's share is 17%. The replica packs them on its lanes at no cost, and can now also swap two, since with so few pieces a single move often overshoots.
+
+A volume that fits in one partition still stays whole, since that is a third cheaper. A peak on it must still move its entries.
+
+**Not built: handing pages from one partition to another in memory.** Within a shard that would make a cut nearly free. But the new partition's state would then follow from the other's, and not from the log alone,
+and snapshots of different slots would lose or double the range.
+
+## Real busyness
+
+| Way | Verdict |
+| --- | --- |
+| The status's `busy`, which every release reports | No. It includes the node's own thread, which no cut relieves |
+| The time for which some round is in flight | No. A node that wakes at fixed intervals would always seem busy |
+| Loads that the replica has scaled itself | No. The planner needs the unscaled ones too, as its measure of the rate |
+| **A named counter of the busiest lane's time** | Chosen. It needs no new format, and a replica of 0.3.0 simply has none |
+
+An estimate of 0.5 had been found to fill a thread, so loads are raised until the busiest lane's is half of its measured share. The quickest replica decides, and the factor is at most 8.
+Refusals are not counted. Flow control refuses for a shard only once its lanes are full, and no cut helps with any other refusal.
+
+## Only the cuts that the lanes need
+
+The planner now packs a shard's partitions on its lanes as the replica would, and cuts only one that is larger than a lane's share or that crowds a lane. It used to cut any above 0.8 of a share,
+which cut four equal parts on four lanes. Pieces stay on their shard up to 40% of its lanes' time, and join idle parts once there are two or three for each lane.
+
+## Harm
+
+The planner cannot see a volume's latency, or what it is offered. It can see where samples were taken. One that was taken in a partition which does not own its path is a transaction or a wrong route, whatever the cause.
+So the model that forecasts a cut now also runs backwards, on the samples that were taken for the status anyway: would the busiest lane have less to do if some directory were whole? That needs no history, and no host's speed enters it.
+
+The second test goes by the rate, and catches what samples cannot, such as lanes that have no cores. [Its known traps](bugs/late-harm-of-a-cut-is-not-undone.md) are handled thus:
+
+- A busy neighbour does not count, since the volume must have over half of the overloaded shard's load.
+- Slow hosts look exactly like a harmful cut, so it waits for a minute. If the volume then carries even less whole, it is cut again at once, and that lower rate is its new baseline. So an episode costs at most one round trip.
+
+Two harms are now avoided in advance. The planner reads the quotas above the names that a busy partition adds, and takes a nearly full directory as one point. It does the same with a directory in which most of the sampled ranges are deserted a second later.
+We first tried that test on whole partitions, on paper. It would have kept two queues on one lane.
+
+**Not done:** writes under a full quota on a directory that is too large for one partition are still transactions.
