@@ -1,6 +1,6 @@
 //! The planner's loop. It is one future that spawns nothing, so any executor can run it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Instant;
@@ -14,7 +14,7 @@ use gridlog_protocol::{AutoSplit, Placement, ShardId};
 
 use crate::busyness::{Busyness, SATURATED_LOAD};
 use crate::decide::{self, Destination, Facts, Flow, History, Job, Reason, Shards};
-use crate::moves::{Move, Mover, Progress, Shared, unused_partitions};
+use crate::moves::{Heat, Move, Mover, Progress, Shared, unused_partitions};
 use crate::report::Reporter;
 use crate::requests::Error;
 use crate::scan::Scanner;
@@ -103,6 +103,7 @@ struct Order {
     full_shards: Vec<ShardId>,
     limits: Limits,
     can_wait: bool,
+    heat: Heat,
     progress: Rc<Progress>,
     abort: AbortRegistration,
 }
@@ -190,6 +191,9 @@ impl Planner {
             _ => false,
         };
         let can_wait = !is_urgent && has_room(view);
+        let sources = BTreeSet::from_iter(job.flows.iter().map(|flow| flow.source));
+        let requests = sources.iter().filter_map(|id| view.requests.get(id)).flatten();
+        let heat = Heat::new(requests.filter_map(|it| it.path.clone()).collect());
         let full_shards =
             view.shards.iter().filter(|(_, it)| it.is_full).map(|(&id, _)| id).collect();
         Order {
@@ -199,6 +203,7 @@ impl Planner {
             full_shards,
             limits: self.limits(),
             can_wait,
+            heat,
             progress,
             abort,
         }
@@ -286,10 +291,11 @@ impl Running {
 }
 
 impl Order {
-    async fn carry_out(self, env: &impl Writer, shared: &Shared) -> Ended {
+    async fn carry_out(mut self, env: &impl Writer, shared: &Shared) -> Ended {
+        let heat = std::mem::take(&mut self.heat);
         let (job, mut mover) = (&self.job, Mover::new(env, self.limits, &self.job.volume, shared));
         (mover.can_wait, mover.progress) = (self.can_wait, self.progress.clone());
-        mover.scope = self.volume.table.scope.clone();
+        (mover.scope, mover.heat) = (self.volume.table.scope.clone(), heat);
         mover.placement = job.reason.is_tidying().then_some(&self.placement);
         let moves = self.moves(env).await;
         let outcome = async {

@@ -6,7 +6,7 @@
 //! remembered between passes, so stopping at any point is as good as finishing part of the move.
 
 mod destinations;
-
+mod heat;
 mod transfers;
 
 use std::cell::{Cell, RefCell};
@@ -19,6 +19,7 @@ use gridlog_protocol::wire::planner::PlannerCounts;
 use gridlog_protocol::{PartitionId, Placement};
 
 pub use self::destinations::unused_partitions;
+pub use self::heat::Heat;
 
 use crate::interval::{Interval, ancestors};
 use crate::requests::{self, Error};
@@ -56,6 +57,7 @@ pub struct Mover<'a, W> {
     pub placement: Option<&'a Placement>,
     /// The part of the routing table in which it works.
     pub scope: Scope,
+    pub heat: Heat,
     pub progress: Rc<Progress>,
 }
 
@@ -80,6 +82,7 @@ impl<'a, W: Writer> Mover<'a, W> {
             can_wait: false,
             placement: None,
             scope: Scope::WHOLE,
+            heat: Heat::default(),
             progress: Rc::default(),
         }
     }

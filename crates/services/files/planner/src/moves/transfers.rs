@@ -4,7 +4,8 @@
 //! is divided into parts of about the same size, which can all be surveyed at once. A child that is
 //! too large for any transfer is *opened*: it is split, its entry and
 //! its contents move separately, and it is merged again at the destination. The work waits on a
-//! stack, so nothing recurses on the tree's depth and few directories are open at a time.
+//! stack, so nothing recurses on the tree's depth and few directories are open at a time. Only
+//! [hot](super::Heat) ranges jump that queue.
 //!
 //! A move has no rate. Each source partition keeps a small window of steps under way, so it goes as fast as the cluster
 //! answers. Where that would delay clients, flow control gives it a tenth of a tenant's share.
@@ -17,7 +18,7 @@ use futures_util::stream::{self, FuturesUnordered};
 use gridlog_metadata::api::{self, Answer, Op, Sizes, Survey};
 use gridlog_protocol::PartitionId;
 
-use super::Mover;
+use super::{Heat, Mover};
 
 use crate::Writer;
 use crate::interval::{Interval, Names, ancestors, join, successor};
@@ -56,6 +57,17 @@ impl Step {
         let moved = if let Step::Transfer(_, survey) = self { survey.bytes } else { 0 };
         moved.max(full_bytes / STEPS_PER_TRANSFER)
     }
+
+    fn heat(&self, heat: &Heat) -> usize {
+        match self {
+            Step::Survey(span)
+            | Step::Divide(span, _)
+            | Step::Transfer(span, _)
+            | Step::Open(span)
+            | Step::Descend(span) => heat.of(span),
+            Step::Merge(_) => 0,
+        }
+    }
 }
 
 struct Task {
@@ -72,20 +84,30 @@ struct OpenDirectory {
     unfinished: usize,
 }
 
-#[derive(Default)]
-struct Agenda {
-    waiting: Vec<Task>,
+struct Agenda<'a> {
+    heat: &'a Heat,
+    /// A stack for each degree of heat. None is empty.
+    waiting: BTreeMap<usize, Vec<Task>>,
     open: Vec<OpenDirectory>,
 }
 
-impl Agenda {
+impl Agenda<'_> {
+    fn push(&mut self, task: Task) {
+        self.waiting.entry(task.step.heat(self.heat)).or_default().push(task);
+    }
+
+    fn pop(&mut self) -> Option<Task> {
+        let mut hottest = self.waiting.last_entry()?;
+        if hottest.get().len() > 1 { hottest.get_mut().pop() } else { hottest.remove().pop() }
+    }
+
     fn add(&mut self, mut task: Task) {
         task.within.inspect(|&index| self.open[index].unfinished += 1);
         if let Step::Descend(span) = &task.step {
             let (path, within) = (span.directory.clone(), task.within.replace(self.open.len()));
             self.open.push(OpenDirectory { path, within, unfinished: 1 });
         }
-        self.waiting.push(task);
+        self.push(task);
     }
 
     fn finish(&mut self, within: Option<usize>, to: PartitionId) {
@@ -93,7 +115,8 @@ impl Agenda {
         directory.unfinished -= 1;
         if directory.unfinished == 0 {
             let step = Step::Merge(std::mem::take(&mut directory.path));
-            self.waiting.push(Task { step, to, within: directory.within });
+            let within = directory.within;
+            self.push(Task { step, to, within });
         }
     }
 }
@@ -123,9 +146,8 @@ impl<W: Writer> Mover<'_, W> {
         spans: Vec<(Span, PartitionId)>,
         most_transfers: impl Fn() -> u64,
     ) -> Result<(), Error> {
-        let (mut agenda, mut running, mut outcome) =
-            (Agenda::default(), FuturesUnordered::new(), Ok(()));
-
+        let mut agenda = Agenda { heat: &self.heat, waiting: BTreeMap::new(), open: Vec::new() };
+        let (mut running, mut outcome) = (FuturesUnordered::new(), Ok(()));
         for (span, to) in spans {
             agenda.add(Task { step: Step::Survey(span), to, within: None });
         }
@@ -136,7 +158,7 @@ impl<W: Writer> Mover<'_, W> {
                 false => most_transfers(),
             };
             while running_bytes < window * full_bytes
-                && let Some(Task { step, to, within }) = agenda.waiting.pop()
+                && let Some(Task { step, to, within }) = agenda.pop()
             {
                 let bytes = step.bytes(full_bytes);
                 running_bytes += bytes;

@@ -8,7 +8,8 @@ mod world;
 
 use std::time::Duration;
 
-use gridlog_metadata::api::{Op, partition_of};
+use gridlog_machine::StateMachine;
+use gridlog_metadata::api::{Op, Reply, decode_reply, partition_of};
 use gridlog_planner::{run, split_at};
 use gridlog_protocol::wire::load::{Sample, SampleKind};
 use gridlog_protocol::{AutoSplit, codec};
@@ -226,4 +227,33 @@ async fn a_hot_directory_moves_without_its_neighbours_and_is_not_merged_back() {
         assert_eq!(world.table()[0].1, ["", &name, &end]);
         world.assert_holds_the_true_tree();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_for_load_moves_most_of_the_load_with_the_first_third_of_its_transfers() {
+    let (world, home) = (World::new(3), partition_of(VOLUME));
+    let path = |file: u32| format!("/v/{file:0200}");
+    (0..200_000).for_each(|file| create(&world, &path(file)));
+    // No file is hot enough to be cut out alone.
+    let stats = (0..400).map(|it| codec::encode(&Op::Stat { path: &path(it / 20 * 9_900 + it) }));
+    let samples =
+        stats.map(|it| Sample { partition: home, kind: SampleKind::Read, request: it.into() });
+    world.samples.replace(samples.collect());
+    world.load.set(0.4);
+    let left_at_home = || {
+        let is_here = |it: &&Sample| {
+            matches!(decode_reply(&world.query(home, &it.request)), Ok(Reply::Ok(_)))
+        };
+        world.samples.borrow().iter().filter(is_here).count()
+    };
+    let watch = async {
+        let bytes = || world.partitions.borrow()[&home].size_bytes();
+        let whole = bytes();
+        while bytes() > whole * 3 / 4 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        left_at_home()
+    };
+    let left = tokio::select! { left = watch => left, () = run(&world) => unreachable!() };
+    assert!(left <= 200, "{left} of 400 samples");
 }
