@@ -50,4 +50,12 @@ The second test goes by the rate, and catches what samples cannot, such as lanes
 Two harms are now avoided in advance. The planner reads the quotas above the names that a busy partition adds, and takes a nearly full directory as one point. It does the same with a directory in which most of the sampled ranges are deserted a second later.
 We first tried that test on whole partitions, on paper. It would have kept two queues on one lane.
 
+On real processes the queue was then left whole. But the quota's directory was cut all the same, since it was still filling, and 14 s later the cut had not been undone.
+So a quota now counts with ten seconds of its growth, and a volume that is behind is sampled in every round and judged within 2 s.
+
+## The busiest ranges first
+
+A move took its ranges in the order of their names, so relief came in proportion to the bytes. Its steps now wait in order of the samples in their ranges.
+In the test of that, a quarter of the bytes take over half of the load with them.
+
 **Not done:** writes under a full quota on a directory that is too large for one partition are still transactions.

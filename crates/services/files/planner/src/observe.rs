@@ -24,6 +24,8 @@ const QUOTA_SAMPLES_DIVISOR: usize = 50;
 /// With less room than this many names, or this fraction of the bytes, holders would keep running out of escrow.
 const LEAST_FREE_NAMES: u64 = 4096;
 const FREE_BYTES_DIVISOR: u64 = 100;
+/// A sample stands for about 200 writes of one second, and a quota that will be full in ten counts as full.
+const NAMES_TO_COME_PER_SAMPLE: u64 = 2000;
 
 pub async fn add_requests(env: &impl Observer, view: &mut View, partitions: Vec<PartitionId>) {
     let sampled = each(partitions, async |&id| {
@@ -39,19 +41,26 @@ pub async fn add_full_quotas(env: &impl Reader, view: &mut View, limits: &Limits
     let mut asked = Vec::new();
     for id in decide::too_busy(view, limits) {
         let requests = view.requests.get(&id).map_or(&[][..], |it| it);
-        let paths = requests.iter().filter(|it| it.adds_name).filter_map(|it| it.path.as_deref());
-        let mut added = BTreeMap::<&str, usize>::new();
-        paths.flat_map(ancestors).for_each(|directory| *added.entry(directory).or_default() += 1);
-        added.retain(|_, count| *count * QUOTA_SAMPLES_DIVISOR > requests.len());
-        asked.extend(added.into_keys().take(QUOTA_SAMPLES_DIVISOR).map(|it| (it.to_owned(), id)));
+        let mut added = BTreeMap::<&str, (usize, i64)>::new();
+        for Request { path, added_names, .. } in requests.iter().filter(|it| it.added_names != 0) {
+            for directory in path.iter().flat_map(|path| ancestors(path)) {
+                let (made, net) = added.entry(directory).or_default();
+                (*made, *net) =
+                    (*made + usize::from(*added_names > 0), *net + i64::from(*added_names));
+            }
+        }
+        added.retain(|_, (made, _)| *made * QUOTA_SAMPLES_DIVISOR > requests.len());
+        let coming = |net: i64| net.max(0) as u64 * NAMES_TO_COME_PER_SAMPLE;
+        let added = added.into_iter().take(QUOTA_SAMPLES_DIVISOR);
+        asked.extend(added.map(|(path, (_, net))| (path.to_owned(), id, coming(net))));
     }
-    let full = each(asked, async |(path, id)| {
-        let Ok(Answer::Quota(quota)) = requests::read(env, *id, Op::QuotaGet { path }).await else {
+    let full = each(asked, async |&(ref path, id, coming)| {
+        let Ok(Answer::Quota(quota)) = requests::read(env, id, Op::QuotaGet { path }).await else {
             return None;
         };
-        is_nearly_full(quota).then_some(())
+        is_nearly_full(Quota { used_names: quota.used_names + coming, ..quota }).then_some(())
     });
-    view.full_quotas = full.await.into_keys().map(|(path, _)| path).collect();
+    view.full_quotas = full.await.into_keys().map(|(path, ..)| path).collect();
 }
 
 fn is_nearly_full(Quota { names, bytes, used_names, used_bytes }: Quota) -> bool {

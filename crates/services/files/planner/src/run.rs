@@ -147,6 +147,7 @@ impl Planner {
         let mut sampled = self.reporter.wanted_samples(&view, env.now());
         let busy = decide::too_busy(&view, &limits).into_iter();
         sampled.extend(busy.filter(|&id| view.largest_in(id).is_some()).chain(to_cut.clone()));
+        sampled.extend(decide::suspects(&view));
         observe::add_requests(env, &mut view, sampled.into_iter().collect()).await;
         if !is_paused {
             observe::add_full_quotas(env, &mut view, &limits).await;

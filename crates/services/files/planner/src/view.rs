@@ -86,7 +86,8 @@ pub struct Request {
     /// A rename's target.
     pub target: Option<String>,
     pub is_list: bool,
-    pub adds_name: bool,
+    /// One if it makes a name, and minus one if it removes one.
+    pub added_names: i8,
 }
 
 impl View {
@@ -288,8 +289,11 @@ impl Request {
     pub fn of(sample: &Sample) -> Request {
         let command = decode_command(&sample.request);
         let is_list = matches!(command, Ok((Op::List { .. } | Op::ListFull { .. }, _)));
-        let adds_name =
-            command.as_ref().is_ok_and(|(op, _)| matches!(op.general(), Op::Make { .. }));
+        let added_names = match command.as_ref().map(|(op, _)| op.general()) {
+            Ok(Op::Make { .. }) => 1,
+            Ok(Op::Remove { .. }) => -1,
+            _ => 0,
+        };
         let (path, target) = match command {
             Ok((op, _)) if op.is_about_layout() => (None, None),
             Ok((Op::List { path, after, .. } | Op::ListFull { path, after, .. }, _)) => {
@@ -308,7 +312,7 @@ impl Request {
             path: path.filter(is_usable),
             target: target.filter(is_usable),
             is_list,
-            adds_name,
+            added_names,
         }
     }
 

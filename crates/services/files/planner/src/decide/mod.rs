@@ -33,6 +33,7 @@ pub use self::history::History;
 pub use self::packing::{pieces_by_size, too_busy};
 pub use self::shards::{Flow, MOST_FILL, Shards};
 use self::trial::Baseline;
+pub use self::trial::suspects;
 use crate::Limits;
 use crate::interval::Interval;
 use crate::view::{View, Volume};

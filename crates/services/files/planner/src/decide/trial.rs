@@ -12,6 +12,8 @@
 
 use std::time::Instant;
 
+use gridlog_protocol::PartitionId;
+
 use super::harm::{self, Verdict};
 use super::merge::{flow, has_room};
 use super::shards::{CROWDED_FILL, Shards};
@@ -27,6 +29,11 @@ const PASSING_SHARE: f32 = 0.9;
 const MOST_DOUBLINGS: u32 = 8;
 /// A volume must be behind for this many times [`Limits::trial`], since slow hosts look the same.
 const BEHIND_FACTOR: u32 = 6;
+/// Costly cuts are undone this many times as soon if the volume is behind.
+const URGENCY: u32 = 5;
+
+/// A volume with more parts is sampled only every few seconds, since its samples take megabytes.
+const MOST_SUSPECTS: usize = 32;
 
 /// What a volume carried whole, in the replicas' estimates of load.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -113,7 +120,8 @@ impl Trials {
             Verdict::Unknown => _ = self.costly.take_if(|(due, _)| now > *due + limits.trial),
             Verdict::Harmless => self.costly = None,
             Verdict::Harmful(directory) => {
-                let due = self.costly.as_ref().map_or(now + limits.trial, |&(due, _)| due);
+                let due = now + if is_behind { limits.trial / URGENCY } else { limits.trial };
+                let due = self.costly.as_ref().map_or(due, |&(earlier, _)| earlier.min(due));
                 self.costly = Some((due, directory));
             }
         }
@@ -132,6 +140,13 @@ impl Trials {
             && self.costly.as_ref().is_none_or(|&(due, _)| due <= now)
             && self.paused_until.is_none_or(|until| now >= until)
     }
+}
+
+/// The parts of the spread volumes that are behind. Their samples show whether the cuts are to blame.
+pub fn suspects(view: &View) -> impl Iterator<Item = PartitionId> {
+    let is_suspect =
+        |it: &&Volume| (2..=MOST_SUSPECTS).contains(&it.parts.len()) && is_behind(view, it);
+    view.volumes.values().filter(is_suspect).flat_map(|volume| volume.parts.keys().copied())
 }
 
 /// Whether some of the volume's requests wait for a shard whose load is mostly theirs.

@@ -3,7 +3,7 @@
 use super::*;
 
 fn create(path: String) -> Request {
-    Request { adds_name: true, ..on(path) }
+    Request { added_names: 1, ..on(path) }
 }
 
 /// Both ends of a queue, which each pass 2,000 names in a round.

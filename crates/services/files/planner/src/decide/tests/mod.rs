@@ -114,7 +114,7 @@ impl Scene {
 }
 
 fn on(path: String) -> Request {
-    Request { path: Some(path), target: None, is_list: false, adds_name: false }
+    Request { path: Some(path), target: None, is_list: false, added_names: 0 }
 }
 
 /// A file in one of 64 directories.
