@@ -173,7 +173,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{60, 0}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{62, 0}
 }
 
 // Names one write for good: it runs at most once, and a repeat gets the first answer. Never give
@@ -3586,6 +3586,141 @@ func (x *Entry) GetAttributes() *Attributes {
 	return nil
 }
 
+type ScanRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A volume, or a directory in one.
+	Path string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Where the page begins: a path relative to `path`, which is included, or the last page's `next`.
+	Start string `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Only entries whose relative paths begin with these characters.
+	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// At most 4,000, which is the default.
+	Limit *uint32 `protobuf:"varint,4,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// As in StatRequest.
+	Full          bool `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanRequest) Reset() {
+	*x = ScanRequest{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRequest) ProtoMessage() {}
+
+func (x *ScanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
+func (*ScanRequest) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ScanRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+type ScanResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is named by its path relative to `path`. A page may be short, or empty, and not be the last.
+	Entries []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The `start` of the next page. The last has none.
+	Next          *string `protobuf:"bytes,2,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanResponse) Reset() {
+	*x = ScanResponse{}
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanResponse) ProtoMessage() {}
+
+func (x *ScanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
+func (*ScanResponse) Descriptor() ([]byte, []int) {
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ScanResponse) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetNext() string {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return ""
+}
+
 type LeaseAcquireRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -3598,7 +3733,7 @@ type LeaseAcquireRequest struct {
 
 func (x *LeaseAcquireRequest) Reset() {
 	*x = LeaseAcquireRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3745,7 @@ func (x *LeaseAcquireRequest) String() string {
 func (*LeaseAcquireRequest) ProtoMessage() {}
 
 func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[48]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3758,7 @@ func (x *LeaseAcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireRequest.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{48}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LeaseAcquireRequest) GetIdentity() *Identity {
@@ -3664,7 +3799,7 @@ type LeaseAcquireResponse struct {
 
 func (x *LeaseAcquireResponse) Reset() {
 	*x = LeaseAcquireResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3811,7 @@ func (x *LeaseAcquireResponse) String() string {
 func (*LeaseAcquireResponse) ProtoMessage() {}
 
 func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[49]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3824,7 @@ func (x *LeaseAcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAcquireResponse.ProtoReflect.Descriptor instead.
 func (*LeaseAcquireResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{49}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LeaseAcquireResponse) GetToken() uint64 {
@@ -3715,7 +3850,7 @@ type LeaseRenewRequest struct {
 
 func (x *LeaseRenewRequest) Reset() {
 	*x = LeaseRenewRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3862,7 @@ func (x *LeaseRenewRequest) String() string {
 func (*LeaseRenewRequest) ProtoMessage() {}
 
 func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[50]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3875,7 @@ func (x *LeaseRenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRenewRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{50}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LeaseRenewRequest) GetIdentity() *Identity {
@@ -3796,7 +3931,7 @@ type LeaseRenewResponse struct {
 
 func (x *LeaseRenewResponse) Reset() {
 	*x = LeaseRenewResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3943,7 @@ func (x *LeaseRenewResponse) String() string {
 func (*LeaseRenewResponse) ProtoMessage() {}
 
 func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[51]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3956,7 @@ func (x *LeaseRenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewResponse.ProtoReflect.Descriptor instead.
 func (*LeaseRenewResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{51}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LeaseRenewResponse) GetPath() string {
@@ -3845,7 +3980,7 @@ type LeaseReleaseRequest struct {
 
 func (x *LeaseReleaseRequest) Reset() {
 	*x = LeaseReleaseRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +3992,7 @@ func (x *LeaseReleaseRequest) String() string {
 func (*LeaseReleaseRequest) ProtoMessage() {}
 
 func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[52]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +4005,7 @@ func (x *LeaseReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{52}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LeaseReleaseRequest) GetIdentity() *Identity {
@@ -3916,7 +4051,7 @@ type LeaseReleaseResponse struct {
 
 func (x *LeaseReleaseResponse) Reset() {
 	*x = LeaseReleaseResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4063,7 @@ func (x *LeaseReleaseResponse) String() string {
 func (*LeaseReleaseResponse) ProtoMessage() {}
 
 func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[53]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4076,7 @@ func (x *LeaseReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReleaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{53}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{55}
 }
 
 type QuotaSetRequest struct {
@@ -3957,7 +4092,7 @@ type QuotaSetRequest struct {
 
 func (x *QuotaSetRequest) Reset() {
 	*x = QuotaSetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[54]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4104,7 @@ func (x *QuotaSetRequest) String() string {
 func (*QuotaSetRequest) ProtoMessage() {}
 
 func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[54]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4117,7 @@ func (x *QuotaSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaSetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{54}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *QuotaSetRequest) GetIdentity() *Identity {
@@ -4028,7 +4163,7 @@ type QuotaSetResponse struct {
 
 func (x *QuotaSetResponse) Reset() {
 	*x = QuotaSetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[55]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4175,7 @@ func (x *QuotaSetResponse) String() string {
 func (*QuotaSetResponse) ProtoMessage() {}
 
 func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[55]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4188,7 @@ func (x *QuotaSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaSetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{55}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{57}
 }
 
 type QuotaGetRequest struct {
@@ -4065,7 +4200,7 @@ type QuotaGetRequest struct {
 
 func (x *QuotaGetRequest) Reset() {
 	*x = QuotaGetRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[56]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4212,7 @@ func (x *QuotaGetRequest) String() string {
 func (*QuotaGetRequest) ProtoMessage() {}
 
 func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[56]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4225,7 @@ func (x *QuotaGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetRequest.ProtoReflect.Descriptor instead.
 func (*QuotaGetRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{56}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *QuotaGetRequest) GetPath() string {
@@ -4112,7 +4247,7 @@ type QuotaGetResponse struct {
 
 func (x *QuotaGetResponse) Reset() {
 	*x = QuotaGetResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[57]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4259,7 @@ func (x *QuotaGetResponse) String() string {
 func (*QuotaGetResponse) ProtoMessage() {}
 
 func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[57]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4272,7 @@ func (x *QuotaGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGetResponse.ProtoReflect.Descriptor instead.
 func (*QuotaGetResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{57}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *QuotaGetResponse) GetNames() uint64 {
@@ -4180,7 +4315,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[58]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4192,7 +4327,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[58]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4205,7 +4340,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{58}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -4237,7 +4372,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[59]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4249,7 +4384,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[59]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +4397,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{59}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -4316,7 +4451,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[60]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4463,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[60]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4341,7 +4476,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{60}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Change) GetPosition() uint64 {
@@ -4483,7 +4618,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[61]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4495,7 +4630,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_gridlog_v1_namespace_proto_msgTypes[61]
+	mi := &file_gridlog_v1_namespace_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4508,7 +4643,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{61}
+	return file_gridlog_v1_namespace_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Written) GetGroup() uint32 {
@@ -4903,7 +5038,18 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\n" +
 	"attributes\x18\x02 \x01(\v2\x16.gridlog.v1.AttributesR\n" +
-	"attributes\"\x96\x01\n" +
+	"attributes\"\x88\x01\n" +
+	"\vScanRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\tR\x05start\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x19\n" +
+	"\x05limit\x18\x04 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x12\n" +
+	"\x04full\x18\x05 \x01(\bR\x04fullB\b\n" +
+	"\x06_limit\"]\n" +
+	"\fScanResponse\x12+\n" +
+	"\aentries\x18\x01 \x03(\v2\x11.gridlog.v1.EntryR\aentries\x12\x17\n" +
+	"\x04next\x18\x02 \x01(\tH\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x05_next\"\x96\x01\n" +
 	"\x13LeaseAcquireRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x15\n" +
@@ -5029,7 +5175,7 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_FILE\x10\x01\x12\x12\n" +
 	"\x0eKIND_DIRECTORY\x10\x02\x12\x10\n" +
-	"\fKIND_SYMLINK\x10\x032\xb2\r\n" +
+	"\fKIND_SYMLINK\x10\x032\xed\r\n" +
 	"\tNamespace\x12N\n" +
 	"\vOpenSession\x12\x1e.gridlog.v1.OpenSessionRequest\x1a\x1f.gridlog.v1.OpenSessionResponse\x12Q\n" +
 	"\fCloseSession\x12\x1f.gridlog.v1.CloseSessionRequest\x1a .gridlog.v1.CloseSessionResponse\x12<\n" +
@@ -5042,7 +5188,8 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x03Txn\x12\x16.gridlog.v1.TxnRequest\x1a\x17.gridlog.v1.TxnResponse\x12?\n" +
 	"\x06Import\x12\x19.gridlog.v1.ImportRequest\x1a\x1a.gridlog.v1.ImportResponse\x129\n" +
 	"\x04Stat\x12\x17.gridlog.v1.StatRequest\x1a\x18.gridlog.v1.StatResponse\x129\n" +
-	"\x04List\x12\x17.gridlog.v1.ListRequest\x1a\x18.gridlog.v1.ListResponse\x12Q\n" +
+	"\x04List\x12\x17.gridlog.v1.ListRequest\x1a\x18.gridlog.v1.ListResponse\x129\n" +
+	"\x04Scan\x12\x17.gridlog.v1.ScanRequest\x1a\x18.gridlog.v1.ScanResponse\x12Q\n" +
 	"\fLeaseAcquire\x12\x1f.gridlog.v1.LeaseAcquireRequest\x1a .gridlog.v1.LeaseAcquireResponse\x12K\n" +
 	"\n" +
 	"LeaseRenew\x12\x1d.gridlog.v1.LeaseRenewRequest\x1a\x1e.gridlog.v1.LeaseRenewResponse\x12Q\n" +
@@ -5072,7 +5219,7 @@ func file_gridlog_v1_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_gridlog_v1_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_gridlog_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_gridlog_v1_namespace_proto_goTypes = []any{
 	(Kind)(0),                     // 0: gridlog.v1.Kind
 	(Change_Op)(0),                // 1: gridlog.v1.Change.Op
@@ -5124,41 +5271,43 @@ var file_gridlog_v1_namespace_proto_goTypes = []any{
 	(*ListRequest)(nil),           // 47: gridlog.v1.ListRequest
 	(*ListResponse)(nil),          // 48: gridlog.v1.ListResponse
 	(*Entry)(nil),                 // 49: gridlog.v1.Entry
-	(*LeaseAcquireRequest)(nil),   // 50: gridlog.v1.LeaseAcquireRequest
-	(*LeaseAcquireResponse)(nil),  // 51: gridlog.v1.LeaseAcquireResponse
-	(*LeaseRenewRequest)(nil),     // 52: gridlog.v1.LeaseRenewRequest
-	(*LeaseRenewResponse)(nil),    // 53: gridlog.v1.LeaseRenewResponse
-	(*LeaseReleaseRequest)(nil),   // 54: gridlog.v1.LeaseReleaseRequest
-	(*LeaseReleaseResponse)(nil),  // 55: gridlog.v1.LeaseReleaseResponse
-	(*QuotaSetRequest)(nil),       // 56: gridlog.v1.QuotaSetRequest
-	(*QuotaSetResponse)(nil),      // 57: gridlog.v1.QuotaSetResponse
-	(*QuotaGetRequest)(nil),       // 58: gridlog.v1.QuotaGetRequest
-	(*QuotaGetResponse)(nil),      // 59: gridlog.v1.QuotaGetResponse
-	(*WatchRequest)(nil),          // 60: gridlog.v1.WatchRequest
-	(*WatchResponse)(nil),         // 61: gridlog.v1.WatchResponse
-	(*Change)(nil),                // 62: gridlog.v1.Change
-	(*Written)(nil),               // 63: gridlog.v1.Written
-	nil,                           // 64: gridlog.v1.Attributes.XattrsEntry
-	nil,                           // 65: gridlog.v1.MkdirRequest.XattrsEntry
-	nil,                           // 66: gridlog.v1.CreateRequest.XattrsEntry
-	nil,                           // 67: gridlog.v1.SymlinkRequest.XattrsEntry
-	nil,                           // 68: gridlog.v1.SetAttrRequest.XattrsEntry
-	nil,                           // 69: gridlog.v1.DeadFile.XattrsEntry
-	nil,                           // 70: gridlog.v1.NewEntry.XattrsEntry
-	nil,                           // 71: gridlog.v1.Written.XattrsEntry
+	(*ScanRequest)(nil),           // 50: gridlog.v1.ScanRequest
+	(*ScanResponse)(nil),          // 51: gridlog.v1.ScanResponse
+	(*LeaseAcquireRequest)(nil),   // 52: gridlog.v1.LeaseAcquireRequest
+	(*LeaseAcquireResponse)(nil),  // 53: gridlog.v1.LeaseAcquireResponse
+	(*LeaseRenewRequest)(nil),     // 54: gridlog.v1.LeaseRenewRequest
+	(*LeaseRenewResponse)(nil),    // 55: gridlog.v1.LeaseRenewResponse
+	(*LeaseReleaseRequest)(nil),   // 56: gridlog.v1.LeaseReleaseRequest
+	(*LeaseReleaseResponse)(nil),  // 57: gridlog.v1.LeaseReleaseResponse
+	(*QuotaSetRequest)(nil),       // 58: gridlog.v1.QuotaSetRequest
+	(*QuotaSetResponse)(nil),      // 59: gridlog.v1.QuotaSetResponse
+	(*QuotaGetRequest)(nil),       // 60: gridlog.v1.QuotaGetRequest
+	(*QuotaGetResponse)(nil),      // 61: gridlog.v1.QuotaGetResponse
+	(*WatchRequest)(nil),          // 62: gridlog.v1.WatchRequest
+	(*WatchResponse)(nil),         // 63: gridlog.v1.WatchResponse
+	(*Change)(nil),                // 64: gridlog.v1.Change
+	(*Written)(nil),               // 65: gridlog.v1.Written
+	nil,                           // 66: gridlog.v1.Attributes.XattrsEntry
+	nil,                           // 67: gridlog.v1.MkdirRequest.XattrsEntry
+	nil,                           // 68: gridlog.v1.CreateRequest.XattrsEntry
+	nil,                           // 69: gridlog.v1.SymlinkRequest.XattrsEntry
+	nil,                           // 70: gridlog.v1.SetAttrRequest.XattrsEntry
+	nil,                           // 71: gridlog.v1.DeadFile.XattrsEntry
+	nil,                           // 72: gridlog.v1.NewEntry.XattrsEntry
+	nil,                           // 73: gridlog.v1.Written.XattrsEntry
 }
 var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	0,  // 0: gridlog.v1.Attributes.kind:type_name -> gridlog.v1.Kind
 	9,  // 1: gridlog.v1.Attributes.lease:type_name -> gridlog.v1.Lease
-	64, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
+	66, // 2: gridlog.v1.Attributes.xattrs:type_name -> gridlog.v1.Attributes.XattrsEntry
 	2,  // 3: gridlog.v1.MkdirRequest.identity:type_name -> gridlog.v1.Identity
-	65, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
+	67, // 4: gridlog.v1.MkdirRequest.xattrs:type_name -> gridlog.v1.MkdirRequest.XattrsEntry
 	2,  // 5: gridlog.v1.CreateRequest.identity:type_name -> gridlog.v1.Identity
-	66, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
+	68, // 6: gridlog.v1.CreateRequest.xattrs:type_name -> gridlog.v1.CreateRequest.XattrsEntry
 	2,  // 7: gridlog.v1.SymlinkRequest.identity:type_name -> gridlog.v1.Identity
-	67, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
+	69, // 8: gridlog.v1.SymlinkRequest.xattrs:type_name -> gridlog.v1.SymlinkRequest.XattrsEntry
 	2,  // 9: gridlog.v1.SetAttrRequest.identity:type_name -> gridlog.v1.Identity
-	68, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
+	70, // 10: gridlog.v1.SetAttrRequest.xattrs:type_name -> gridlog.v1.SetAttrRequest.XattrsEntry
 	2,  // 11: gridlog.v1.DeleteRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 12: gridlog.v1.RenameRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 13: gridlog.v1.TxnRequest.identity:type_name -> gridlog.v1.Identity
@@ -5170,10 +5319,10 @@ var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	16, // 19: gridlog.v1.TxnOp.set_attr:type_name -> gridlog.v1.SetAttrRequest
 	18, // 20: gridlog.v1.TxnOp.delete:type_name -> gridlog.v1.DeleteRequest
 	20, // 21: gridlog.v1.TxnOp.rename:type_name -> gridlog.v1.RenameRequest
-	50, // 22: gridlog.v1.TxnOp.lease_acquire:type_name -> gridlog.v1.LeaseAcquireRequest
-	52, // 23: gridlog.v1.TxnOp.lease_renew:type_name -> gridlog.v1.LeaseRenewRequest
-	54, // 24: gridlog.v1.TxnOp.lease_release:type_name -> gridlog.v1.LeaseReleaseRequest
-	56, // 25: gridlog.v1.TxnOp.quota_set:type_name -> gridlog.v1.QuotaSetRequest
+	52, // 22: gridlog.v1.TxnOp.lease_acquire:type_name -> gridlog.v1.LeaseAcquireRequest
+	54, // 23: gridlog.v1.TxnOp.lease_renew:type_name -> gridlog.v1.LeaseRenewRequest
+	56, // 24: gridlog.v1.TxnOp.lease_release:type_name -> gridlog.v1.LeaseReleaseRequest
+	58, // 25: gridlog.v1.TxnOp.quota_set:type_name -> gridlog.v1.QuotaSetRequest
 	26, // 26: gridlog.v1.TxnResponse.results:type_name -> gridlog.v1.TxnResult
 	27, // 27: gridlog.v1.TxnResponse.failure:type_name -> gridlog.v1.TxnFailure
 	2,  // 28: gridlog.v1.TrashSetRequest.identity:type_name -> gridlog.v1.Identity
@@ -5182,79 +5331,82 @@ var file_gridlog_v1_namespace_proto_depIdxs = []int32{
 	2,  // 31: gridlog.v1.UndeleteRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 32: gridlog.v1.CollectSetRequest.identity:type_name -> gridlog.v1.Identity
 	39, // 33: gridlog.v1.CollectListResponse.entries:type_name -> gridlog.v1.DeadFile
-	69, // 34: gridlog.v1.DeadFile.xattrs:type_name -> gridlog.v1.DeadFile.XattrsEntry
+	71, // 34: gridlog.v1.DeadFile.xattrs:type_name -> gridlog.v1.DeadFile.XattrsEntry
 	2,  // 35: gridlog.v1.CollectForgetRequest.identity:type_name -> gridlog.v1.Identity
 	2,  // 36: gridlog.v1.ImportRequest.identity:type_name -> gridlog.v1.Identity
 	43, // 37: gridlog.v1.ImportRequest.entries:type_name -> gridlog.v1.NewEntry
 	0,  // 38: gridlog.v1.NewEntry.kind:type_name -> gridlog.v1.Kind
-	70, // 39: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
+	72, // 39: gridlog.v1.NewEntry.xattrs:type_name -> gridlog.v1.NewEntry.XattrsEntry
 	8,  // 40: gridlog.v1.StatResponse.attributes:type_name -> gridlog.v1.Attributes
 	49, // 41: gridlog.v1.ListResponse.entries:type_name -> gridlog.v1.Entry
 	8,  // 42: gridlog.v1.Entry.attributes:type_name -> gridlog.v1.Attributes
-	2,  // 43: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 44: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 45: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
-	2,  // 46: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
-	62, // 47: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
-	1,  // 48: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
-	63, // 49: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
-	62, // 50: gridlog.v1.Change.steps:type_name -> gridlog.v1.Change
-	71, // 51: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
-	8,  // 52: gridlog.v1.Written.entry:type_name -> gridlog.v1.Attributes
-	8,  // 53: gridlog.v1.Written.exchanged:type_name -> gridlog.v1.Attributes
-	4,  // 54: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
-	6,  // 55: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
-	10, // 56: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
-	12, // 57: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
-	14, // 58: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
-	16, // 59: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
-	18, // 60: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
-	20, // 61: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
-	22, // 62: gridlog.v1.Namespace.Txn:input_type -> gridlog.v1.TxnRequest
-	42, // 63: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
-	45, // 64: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
-	47, // 65: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
-	50, // 66: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
-	52, // 67: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
-	54, // 68: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
-	56, // 69: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
-	58, // 70: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
-	28, // 71: gridlog.v1.Namespace.TrashSet:input_type -> gridlog.v1.TrashSetRequest
-	30, // 72: gridlog.v1.Namespace.TrashList:input_type -> gridlog.v1.TrashListRequest
-	33, // 73: gridlog.v1.Namespace.Undelete:input_type -> gridlog.v1.UndeleteRequest
-	35, // 74: gridlog.v1.Namespace.CollectSet:input_type -> gridlog.v1.CollectSetRequest
-	37, // 75: gridlog.v1.Namespace.CollectList:input_type -> gridlog.v1.CollectListRequest
-	40, // 76: gridlog.v1.Namespace.CollectForget:input_type -> gridlog.v1.CollectForgetRequest
-	60, // 77: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
-	5,  // 78: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
-	7,  // 79: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
-	11, // 80: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
-	13, // 81: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
-	15, // 82: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
-	17, // 83: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
-	19, // 84: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
-	21, // 85: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
-	25, // 86: gridlog.v1.Namespace.Txn:output_type -> gridlog.v1.TxnResponse
-	44, // 87: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
-	46, // 88: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
-	48, // 89: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
-	51, // 90: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
-	53, // 91: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
-	55, // 92: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
-	57, // 93: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
-	59, // 94: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
-	29, // 95: gridlog.v1.Namespace.TrashSet:output_type -> gridlog.v1.TrashSetResponse
-	31, // 96: gridlog.v1.Namespace.TrashList:output_type -> gridlog.v1.TrashListResponse
-	34, // 97: gridlog.v1.Namespace.Undelete:output_type -> gridlog.v1.UndeleteResponse
-	36, // 98: gridlog.v1.Namespace.CollectSet:output_type -> gridlog.v1.CollectSetResponse
-	38, // 99: gridlog.v1.Namespace.CollectList:output_type -> gridlog.v1.CollectListResponse
-	41, // 100: gridlog.v1.Namespace.CollectForget:output_type -> gridlog.v1.CollectForgetResponse
-	61, // 101: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
-	78, // [78:102] is the sub-list for method output_type
-	54, // [54:78] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	49, // 43: gridlog.v1.ScanResponse.entries:type_name -> gridlog.v1.Entry
+	2,  // 44: gridlog.v1.LeaseAcquireRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 45: gridlog.v1.LeaseRenewRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 46: gridlog.v1.LeaseReleaseRequest.identity:type_name -> gridlog.v1.Identity
+	2,  // 47: gridlog.v1.QuotaSetRequest.identity:type_name -> gridlog.v1.Identity
+	64, // 48: gridlog.v1.WatchResponse.changes:type_name -> gridlog.v1.Change
+	1,  // 49: gridlog.v1.Change.op:type_name -> gridlog.v1.Change.Op
+	65, // 50: gridlog.v1.Change.written:type_name -> gridlog.v1.Written
+	64, // 51: gridlog.v1.Change.steps:type_name -> gridlog.v1.Change
+	73, // 52: gridlog.v1.Written.xattrs:type_name -> gridlog.v1.Written.XattrsEntry
+	8,  // 53: gridlog.v1.Written.entry:type_name -> gridlog.v1.Attributes
+	8,  // 54: gridlog.v1.Written.exchanged:type_name -> gridlog.v1.Attributes
+	4,  // 55: gridlog.v1.Namespace.OpenSession:input_type -> gridlog.v1.OpenSessionRequest
+	6,  // 56: gridlog.v1.Namespace.CloseSession:input_type -> gridlog.v1.CloseSessionRequest
+	10, // 57: gridlog.v1.Namespace.Mkdir:input_type -> gridlog.v1.MkdirRequest
+	12, // 58: gridlog.v1.Namespace.Create:input_type -> gridlog.v1.CreateRequest
+	14, // 59: gridlog.v1.Namespace.Symlink:input_type -> gridlog.v1.SymlinkRequest
+	16, // 60: gridlog.v1.Namespace.SetAttr:input_type -> gridlog.v1.SetAttrRequest
+	18, // 61: gridlog.v1.Namespace.Delete:input_type -> gridlog.v1.DeleteRequest
+	20, // 62: gridlog.v1.Namespace.Rename:input_type -> gridlog.v1.RenameRequest
+	22, // 63: gridlog.v1.Namespace.Txn:input_type -> gridlog.v1.TxnRequest
+	42, // 64: gridlog.v1.Namespace.Import:input_type -> gridlog.v1.ImportRequest
+	45, // 65: gridlog.v1.Namespace.Stat:input_type -> gridlog.v1.StatRequest
+	47, // 66: gridlog.v1.Namespace.List:input_type -> gridlog.v1.ListRequest
+	50, // 67: gridlog.v1.Namespace.Scan:input_type -> gridlog.v1.ScanRequest
+	52, // 68: gridlog.v1.Namespace.LeaseAcquire:input_type -> gridlog.v1.LeaseAcquireRequest
+	54, // 69: gridlog.v1.Namespace.LeaseRenew:input_type -> gridlog.v1.LeaseRenewRequest
+	56, // 70: gridlog.v1.Namespace.LeaseRelease:input_type -> gridlog.v1.LeaseReleaseRequest
+	58, // 71: gridlog.v1.Namespace.QuotaSet:input_type -> gridlog.v1.QuotaSetRequest
+	60, // 72: gridlog.v1.Namespace.QuotaGet:input_type -> gridlog.v1.QuotaGetRequest
+	28, // 73: gridlog.v1.Namespace.TrashSet:input_type -> gridlog.v1.TrashSetRequest
+	30, // 74: gridlog.v1.Namespace.TrashList:input_type -> gridlog.v1.TrashListRequest
+	33, // 75: gridlog.v1.Namespace.Undelete:input_type -> gridlog.v1.UndeleteRequest
+	35, // 76: gridlog.v1.Namespace.CollectSet:input_type -> gridlog.v1.CollectSetRequest
+	37, // 77: gridlog.v1.Namespace.CollectList:input_type -> gridlog.v1.CollectListRequest
+	40, // 78: gridlog.v1.Namespace.CollectForget:input_type -> gridlog.v1.CollectForgetRequest
+	62, // 79: gridlog.v1.Namespace.Watch:input_type -> gridlog.v1.WatchRequest
+	5,  // 80: gridlog.v1.Namespace.OpenSession:output_type -> gridlog.v1.OpenSessionResponse
+	7,  // 81: gridlog.v1.Namespace.CloseSession:output_type -> gridlog.v1.CloseSessionResponse
+	11, // 82: gridlog.v1.Namespace.Mkdir:output_type -> gridlog.v1.MkdirResponse
+	13, // 83: gridlog.v1.Namespace.Create:output_type -> gridlog.v1.CreateResponse
+	15, // 84: gridlog.v1.Namespace.Symlink:output_type -> gridlog.v1.SymlinkResponse
+	17, // 85: gridlog.v1.Namespace.SetAttr:output_type -> gridlog.v1.SetAttrResponse
+	19, // 86: gridlog.v1.Namespace.Delete:output_type -> gridlog.v1.DeleteResponse
+	21, // 87: gridlog.v1.Namespace.Rename:output_type -> gridlog.v1.RenameResponse
+	25, // 88: gridlog.v1.Namespace.Txn:output_type -> gridlog.v1.TxnResponse
+	44, // 89: gridlog.v1.Namespace.Import:output_type -> gridlog.v1.ImportResponse
+	46, // 90: gridlog.v1.Namespace.Stat:output_type -> gridlog.v1.StatResponse
+	48, // 91: gridlog.v1.Namespace.List:output_type -> gridlog.v1.ListResponse
+	51, // 92: gridlog.v1.Namespace.Scan:output_type -> gridlog.v1.ScanResponse
+	53, // 93: gridlog.v1.Namespace.LeaseAcquire:output_type -> gridlog.v1.LeaseAcquireResponse
+	55, // 94: gridlog.v1.Namespace.LeaseRenew:output_type -> gridlog.v1.LeaseRenewResponse
+	57, // 95: gridlog.v1.Namespace.LeaseRelease:output_type -> gridlog.v1.LeaseReleaseResponse
+	59, // 96: gridlog.v1.Namespace.QuotaSet:output_type -> gridlog.v1.QuotaSetResponse
+	61, // 97: gridlog.v1.Namespace.QuotaGet:output_type -> gridlog.v1.QuotaGetResponse
+	29, // 98: gridlog.v1.Namespace.TrashSet:output_type -> gridlog.v1.TrashSetResponse
+	31, // 99: gridlog.v1.Namespace.TrashList:output_type -> gridlog.v1.TrashListResponse
+	34, // 100: gridlog.v1.Namespace.Undelete:output_type -> gridlog.v1.UndeleteResponse
+	36, // 101: gridlog.v1.Namespace.CollectSet:output_type -> gridlog.v1.CollectSetResponse
+	38, // 102: gridlog.v1.Namespace.CollectList:output_type -> gridlog.v1.CollectListResponse
+	41, // 103: gridlog.v1.Namespace.CollectForget:output_type -> gridlog.v1.CollectForgetResponse
+	63, // 104: gridlog.v1.Namespace.Watch:output_type -> gridlog.v1.WatchResponse
+	80, // [80:105] is the sub-list for method output_type
+	55, // [55:80] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_gridlog_v1_namespace_proto_init() }
@@ -5290,20 +5442,22 @@ func file_gridlog_v1_namespace_proto_init() {
 	file_gridlog_v1_namespace_proto_msgTypes[41].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[45].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[48].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[49].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[50].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[52].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[54].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[57].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[58].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[56].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[59].OneofWrappers = []any{}
 	file_gridlog_v1_namespace_proto_msgTypes[60].OneofWrappers = []any{}
-	file_gridlog_v1_namespace_proto_msgTypes[61].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[62].OneofWrappers = []any{}
+	file_gridlog_v1_namespace_proto_msgTypes[63].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gridlog_v1_namespace_proto_rawDesc), len(file_gridlog_v1_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   70,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

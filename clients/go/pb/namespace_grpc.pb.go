@@ -34,6 +34,7 @@ const (
 	Namespace_Import_FullMethodName        = "/gridlog.v1.Namespace/Import"
 	Namespace_Stat_FullMethodName          = "/gridlog.v1.Namespace/Stat"
 	Namespace_List_FullMethodName          = "/gridlog.v1.Namespace/List"
+	Namespace_Scan_FullMethodName          = "/gridlog.v1.Namespace/Scan"
 	Namespace_LeaseAcquire_FullMethodName  = "/gridlog.v1.Namespace/LeaseAcquire"
 	Namespace_LeaseRenew_FullMethodName    = "/gridlog.v1.Namespace/LeaseRenew"
 	Namespace_LeaseRelease_FullMethodName  = "/gridlog.v1.Namespace/LeaseRelease"
@@ -94,6 +95,9 @@ type NamespaceClient interface {
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*StatResponse, error)
 	// One page of a directory, in byte order.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
+	// One page of all that is below a directory. Each directory comes before its entries, and those in
+	// byte order. Each page is of its own moment, so never erase anything because it is not listed.
+	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Takes the exclusive lease on a file. Count its term from before the first attempt.
 	LeaseAcquire(ctx context.Context, in *LeaseAcquireRequest, opts ...grpc.CallOption) (*LeaseAcquireResponse, error)
 	LeaseRenew(ctx context.Context, in *LeaseRenewRequest, opts ...grpc.CallOption) (*LeaseRenewResponse, error)
@@ -240,6 +244,16 @@ func (c *namespaceClient) List(ctx context.Context, in *ListRequest, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListResponse)
 	err := c.cc.Invoke(ctx, Namespace_List_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *namespaceClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanResponse)
+	err := c.cc.Invoke(ctx, Namespace_Scan_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -421,6 +435,9 @@ type NamespaceServer interface {
 	Stat(context.Context, *StatRequest) (*StatResponse, error)
 	// One page of a directory, in byte order.
 	List(context.Context, *ListRequest) (*ListResponse, error)
+	// One page of all that is below a directory. Each directory comes before its entries, and those in
+	// byte order. Each page is of its own moment, so never erase anything because it is not listed.
+	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Takes the exclusive lease on a file. Count its term from before the first attempt.
 	LeaseAcquire(context.Context, *LeaseAcquireRequest) (*LeaseAcquireResponse, error)
 	LeaseRenew(context.Context, *LeaseRenewRequest) (*LeaseRenewResponse, error)
@@ -488,6 +505,9 @@ func (UnimplementedNamespaceServer) Stat(context.Context, *StatRequest) (*StatRe
 }
 func (UnimplementedNamespaceServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
+}
+func (UnimplementedNamespaceServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
 }
 func (UnimplementedNamespaceServer) LeaseAcquire(context.Context, *LeaseAcquireRequest) (*LeaseAcquireResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LeaseAcquire not implemented")
@@ -762,6 +782,24 @@ func _Namespace_List_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Namespace_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespaceServer).Scan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespace_Scan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespaceServer).Scan(ctx, req.(*ScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Namespace_LeaseAcquire_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LeaseAcquireRequest)
 	if err := dec(in); err != nil {
@@ -1025,6 +1063,10 @@ var Namespace_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "List",
 			Handler:    _Namespace_List_Handler,
+		},
+		{
+			MethodName: "Scan",
+			Handler:    _Namespace_Scan_Handler,
 		},
 		{
 			MethodName: "LeaseAcquire",

@@ -240,6 +240,35 @@ class Operations:
 
         return AsyncItems(fetch)
 
+    async def scan_page(
+        self,
+        path: str,
+        *,
+        start: str = "",
+        prefix: str = "",
+        limit: int | None = None,
+        full: bool = False,
+    ) -> pb.ScanResponse:
+        """Up to 4,000 of the `entries` below a directory, each with its relative path as its `name`.
+
+        The next page starts at `next`. A page may be short or empty, and is the last only if that is "".
+        """
+        request = build(
+            pb.ScanRequest, path=path, start=start, prefix=prefix, limit=limit, full=full
+        )
+        return await self._read("Scan", request)
+
+    def _scan(
+        self, path: str, start: str, prefix: str, limit: int | None, full: bool
+    ) -> AsyncItems[pb.Entry]:
+        async def fetch() -> tuple[Sequence[pb.Entry], bool]:
+            nonlocal start
+            page = await self.scan_page(path, start=start, prefix=prefix, limit=limit, full=full)
+            start = page.next
+            return page.entries, page.HasField("next")
+
+        return AsyncItems(fetch)
+
     def _trash(self, volume: str, after: int | None) -> AsyncItems[pb.TrashEntry]:
         async def fetch() -> tuple[Sequence[pb.TrashEntry], bool]:
             nonlocal after

@@ -68,6 +68,18 @@ class AsyncClient(Operations):
         """A directory's entries in byte order. Each page of up to 1,000 is a read of its own."""
         return self._list(path, after, full)
 
+    def scan(
+        self,
+        path: str,
+        *,
+        start: str = "",
+        prefix: str = "",
+        limit: int | None = None,
+        full: bool = False,
+    ) -> AsyncIterator[pb.Entry]:
+        """As `Client.scan`."""
+        return self._scan(path, start, prefix, limit, full)
+
     def trash(self, volume: str, *, after: int | None = None) -> AsyncIterator[pb.TrashEntry]:
         """What can be brought back, in the order of the IDs."""
         return self._trash(volume, after)

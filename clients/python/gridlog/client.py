@@ -83,12 +83,29 @@ class Client:
     dead_page = _blocking(Operations.dead_page)
     forget = _blocking(Operations.forget)
     list_page = _blocking(Operations.list_page)
+    scan_page = _blocking(Operations.scan_page)
 
     def list(
         self, path: str, *, after: str | None = None, full: bool = False
     ) -> Iterator[pb.Entry]:
         """A directory's entries in byte order. Each page of up to 1,000 is a read of its own."""
         return Items(self._operations._list(path, after, full))
+
+    def scan(
+        self,
+        path: str,
+        *,
+        start: str = "",
+        prefix: str = "",
+        limit: int | None = None,
+        full: bool = False,
+    ) -> Iterator[pb.Entry]:
+        """The entries of every `scan_page`: each directory before its own, and those in byte order.
+
+        Each page is of its own moment, so a scan can miss a file that is renamed meanwhile. Never
+        erase anything because it is not listed.
+        """
+        return Items(self._operations._scan(path, start, prefix, limit, full))
 
     def lease(self, path: str, ttl: float, *, if_id: int | None = None) -> Lease:
         """Takes the lease on a file for `ttl` seconds at a time, or raises `LeaseHeld`."""

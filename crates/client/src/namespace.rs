@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use gridlog_metadata::api::{
     self, Answer, Attributes, Collection, DeadPage, Details, EndedLeases, Entry, Fields, FullEntry,
-    Guard, Kind, Op, Quota, Receipt, Redirect, Reply, StepAnswer, StepError, TrashPage, Txn,
+    Guard, Kind, Op, Quota, Receipt, Redirect, Reply, Scan, ScanPage, StepAnswer, StepError,
+    TrashPage, Txn,
 };
 use gridlog_protocol::wire::frontend::NO_FLOOR;
 use gridlog_protocol::{MachineId, MachineMismatch, PartitionId, Route, Seq, Time, codec};
@@ -336,6 +337,29 @@ impl Namespace {
     pub async fn list(&self, path: &str, after: Option<&str>) -> Result<(Vec<Entry>, bool), Error> {
         let op = Op::List { path, after, limit: Some(api::MAX_PAGE_ENTRIES) };
         expect!(self, op, Answer::Page { entries, more } => (entries, more))
+    }
+
+    /// One page of all that is below a directory, at any depth. Each page is of its own moment, so
+    /// a scan can miss a file that is renamed meanwhile. Never erase anything because it is not listed.
+    ///
+    /// ```no_run
+    /// # use gridlog_client::{Error, Namespace, api::Scan};
+    /// # async fn example(files: Namespace) -> Result<(), Error> {
+    /// let mut next = Some(String::new());
+    /// while let Some(start) = &next {
+    ///     let page = files.scan(Scan { path: "/acme", start, prefix: "logs/", limit: None }).await?;
+    ///     page.entries.iter().for_each(|entry| println!("/acme/{}", entry.name));
+    ///     next = page.next;
+    /// }
+    /// # Ok(()) }
+    /// ```
+    pub async fn scan(&self, scan: Scan<'_>) -> Result<ScanPage<Entry>, Error> {
+        expect!(self, Op::Scan { scan, is_full: false }, Answer::Scanned(page) => page)
+    }
+
+    /// As [`scan`](Self::scan), with each entry's data and extended attributes.
+    pub async fn scan_full(&self, scan: Scan<'_>) -> Result<ScanPage<FullEntry>, Error> {
+        expect!(self, Op::Scan { scan, is_full: true }, Answer::FullScanned(page) => page)
     }
 
     /// Fails if `to` exists.

@@ -633,6 +633,28 @@ class Entry(_message.Message):
     attributes: Attributes
     def __init__(self, name: _Optional[str] = ..., attributes: _Optional[_Union[Attributes, _Mapping]] = ...) -> None: ...
 
+class ScanRequest(_message.Message):
+    __slots__ = ("path", "start", "prefix", "limit", "full")
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    FULL_FIELD_NUMBER: _ClassVar[int]
+    path: str
+    start: str
+    prefix: str
+    limit: int
+    full: bool
+    def __init__(self, path: _Optional[str] = ..., start: _Optional[str] = ..., prefix: _Optional[str] = ..., limit: _Optional[int] = ..., full: _Optional[bool] = ...) -> None: ...
+
+class ScanResponse(_message.Message):
+    __slots__ = ("entries", "next")
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    next: str
+    def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., next: _Optional[str] = ...) -> None: ...
+
 class LeaseAcquireRequest(_message.Message):
     __slots__ = ("identity", "path", "ttl_ms", "if_id")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]

@@ -110,6 +110,11 @@ class NamespaceStub:
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.ListRequest.SerializeToString,
                 response_deserializer=gridlog_dot_v1_dot_namespace__pb2.ListResponse.FromString,
                 _registered_method=True)
+        self.Scan = channel.unary_unary(
+                '/gridlog.v1.Namespace/Scan',
+                request_serializer=gridlog_dot_v1_dot_namespace__pb2.ScanRequest.SerializeToString,
+                response_deserializer=gridlog_dot_v1_dot_namespace__pb2.ScanResponse.FromString,
+                _registered_method=True)
         self.LeaseAcquire = channel.unary_unary(
                 '/gridlog.v1.Namespace/LeaseAcquire',
                 request_serializer=gridlog_dot_v1_dot_namespace__pb2.LeaseAcquireRequest.SerializeToString,
@@ -276,6 +281,14 @@ class NamespaceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def Scan(self, request, context):
+        """One page of all that is below a directory. Each directory comes before its entries, and those in
+        byte order. Each page is of its own moment, so never erase anything because it is not listed.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def LeaseAcquire(self, request, context):
         """Takes the exclusive lease on a file. Count its term from before the first attempt.
         """
@@ -420,6 +433,11 @@ def add_NamespaceServicer_to_server(servicer, server):
                     servicer.List,
                     request_deserializer=gridlog_dot_v1_dot_namespace__pb2.ListRequest.FromString,
                     response_serializer=gridlog_dot_v1_dot_namespace__pb2.ListResponse.SerializeToString,
+            ),
+            'Scan': grpc.unary_unary_rpc_method_handler(
+                    servicer.Scan,
+                    request_deserializer=gridlog_dot_v1_dot_namespace__pb2.ScanRequest.FromString,
+                    response_serializer=gridlog_dot_v1_dot_namespace__pb2.ScanResponse.SerializeToString,
             ),
             'LeaseAcquire': grpc.unary_unary_rpc_method_handler(
                     servicer.LeaseAcquire,
@@ -822,6 +840,33 @@ class Namespace:
             '/gridlog.v1.Namespace/List',
             gridlog_dot_v1_dot_namespace__pb2.ListRequest.SerializeToString,
             gridlog_dot_v1_dot_namespace__pb2.ListResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Scan(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/gridlog.v1.Namespace/Scan',
+            gridlog_dot_v1_dot_namespace__pb2.ScanRequest.SerializeToString,
+            gridlog_dot_v1_dot_namespace__pb2.ScanResponse.FromString,
             options,
             channel_credentials,
             insecure,

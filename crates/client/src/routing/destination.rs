@@ -156,6 +156,10 @@ pub fn questions_for(op: Op<'_>) -> Vec<(String, Option<String>)> {
         Op::Transfer { path, start, .. } | Op::Survey { path, start, .. } => {
             vec![ask(path, Some(start))]
         }
+        Op::Scan { scan, .. } => {
+            let (directory, name) = scan.first_place();
+            vec![ask(&directory, Some(name))]
+        }
         Op::Import { path, .. } => {
             vec![(path_of_entry(op, 0).unwrap_or_else(|| path.into()), None)]
         }
@@ -181,6 +185,10 @@ fn first_owner(table: &Table, op: Op<'_>) -> PartitionId {
         }
         Op::Transfer { path, start, .. } | Op::Survey { path, start, .. } => {
             child_owner(table, path, start)
+        }
+        Op::Scan { scan, .. } => {
+            let (directory, name) = scan.first_place();
+            child_owner(table, &directory, name)
         }
         // The home partition keeps the limits of a split directory.
         Op::QuotaGet { path } | Op::QuotaSet { path, .. } | Op::Limit { path, .. } => {

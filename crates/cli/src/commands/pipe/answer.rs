@@ -1,7 +1,7 @@
 //! The lines that come out.
 
 use gridlog_metadata::api::{
-    Answer, Attributes, DeadFile, DeadPage, Details, Entry, FullEntry, StepError,
+    Answer, Attributes, DeadFile, DeadPage, Details, Entry, FullEntry, ScanPage, StepError,
 };
 use gridlog_protocol::ClientId;
 use serde_json::{Map, Value, json};
@@ -12,6 +12,8 @@ use crate::json;
 pub fn of(answer: Answer) -> Value {
     let entry =
         |Entry { name, attributes }| join(json!({ "name": name }), of_attributes(attributes));
+    let full_entry =
+        |it: FullEntry| join(json!({ "name": it.name }), of_full(it.attributes, &it.details));
     let fields = match answer {
         Answer::Done => json!({}),
         // The repeat of a write that format 3 ran gets its first answer.
@@ -25,10 +27,13 @@ pub fn of(answer: Answer) -> Value {
         }
         Answer::FullStat(attributes, details) => of_full(attributes, &details),
         Answer::FullPage { entries, more } => {
-            let entry = |it: FullEntry| {
-                join(json!({ "name": it.name }), of_full(it.attributes, &it.details))
-            };
-            json!({ "entries": entries.into_iter().map(entry).collect::<Vec<_>>(), "more": more })
+            json!({ "entries": Vec::from_iter(entries.into_iter().map(full_entry)), "more": more })
+        }
+        Answer::Scanned(ScanPage { entries, next }) => {
+            json!({ "entries": Vec::from_iter(entries.into_iter().map(entry)), "next": next })
+        }
+        Answer::FullScanned(ScanPage { entries, next }) => {
+            json!({ "entries": Vec::from_iter(entries.into_iter().map(full_entry)), "next": next })
         }
         Answer::MadeAll { id, version, .. } => json!({ "id": id, "version": version }),
         Answer::Txn(Ok(steps)) => {

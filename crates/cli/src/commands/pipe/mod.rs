@@ -52,6 +52,7 @@ Operations, and their fields (? is optional):
   rename         from to replace? exchange? if_id? if_version? token? to_if_id? to_if_version? to_token?
   stat           path full?
   list           path after? limit? full?
+  scan           path start? prefix? limit? full?   lists all below `path`. Unless `next` is null, go on from there
   lease_acquire  path ttl_ms if_id?
   lease_renew    path token ttl_ms? if_id? id?
   lease_release  path token if_id? id?

@@ -4,8 +4,8 @@ use std::io::BufReader;
 
 use gridlog_client::Identity;
 use gridlog_metadata::api::{
-    Collection, EndedLeases, Fields, Guard, Kind, LeaseAction, LeaseTokens, MAX_NUMBER, Op, Txn,
-    Xattrs, volume_of,
+    Collection, EndedLeases, Fields, Guard, Kind, LeaseAction, LeaseTokens, MAX_NUMBER, Op, Scan,
+    Txn, Xattrs, volume_of,
 };
 use gridlog_protocol::{ClientId, Seq};
 use serde::{Deserialize, Deserializer, de};
@@ -81,6 +81,13 @@ enum Request {
     List {
         path: String,
         after: Option<String>,
+        limit: Option<u64>,
+        full: Option<bool>,
+    },
+    Scan {
+        path: String,
+        start: Option<String>,
+        prefix: Option<String>,
         limit: Option<u64>,
         full: Option<bool>,
     },
@@ -178,7 +185,7 @@ const NEVER_NULL: [&[&str]; 4] = [
     &["if_id", "if_version", "token", "id"],
     &["to_if_id", "to_if_version", "to_token"],
     &["client", "seq"],
-    &["min_age_s", "exchange", "absent", "overwrites"],
+    &["min_age_s", "exchange", "absent", "overwrites", "prefix"],
 ];
 const ATTRIBUTES: [&str; 5] = ["mode", "owner", "group", "mtime_ms", "xattrs"];
 
@@ -326,6 +333,11 @@ impl Line {
                     (after, Some(true)) => Op::ListFull { path, after, limit },
                     (after, _) => Op::List { path, after, limit },
                 }
+            }
+            Request::Scan { ref path, ref start, ref prefix, limit, full } => {
+                let [start, prefix] = [start, prefix].map(|it| it.as_deref().unwrap_or_default());
+                let limit = limit.map(|limit| limit.try_into().unwrap_or(u32::MAX));
+                Op::Scan { scan: Scan { path, start, prefix, limit }, is_full: full == Some(true) }
             }
             Request::LeaseAcquire { ref path, ttl_ms, if_id } => {
                 lease(path, if_id, LeaseAction::Acquire { ttl_ms })

@@ -1,6 +1,6 @@
 //! Holds a walk against the change feed, so that its listing is complete or says that it may not be.
 //!
-//! It asks only two things of the walk: that entries come in [`walk_order`](super::walker::walk_order),
+//! It asks only two things of the walk: that entries come in [`walk_order`](gridlog_metadata::api::walk_order),
 //! and that each name is read after the walk has begun and before any later entry is given.
 
 use std::pin::pin;

@@ -9,9 +9,9 @@
 use std::collections::{HashMap, HashSet};
 
 use gridlog_client::{Change, Position, Written};
-use gridlog_metadata::api::Kind;
+use gridlog_metadata::api::{Kind, walk_order};
 
-use super::walker::{Found, walk_order};
+use super::walker::Found;
 use crate::escape;
 
 /// The memory for the files that have been renamed.
@@ -142,7 +142,10 @@ impl Renames {
     /// Takes the walk's next entry, and returns what is to be listed for it.
     pub fn admit(&mut self, found: Found) -> Option<Found> {
         assert!(!self.has_passed(&found.path), "the walk is out of order at {}", found.path);
-        self.progress = Progress::Through(found.path.clone());
+        match &mut self.progress {
+            Progress::Through(last) => last.clone_from(&found.path),
+            progress => *progress = Progress::Through(found.path.clone()),
+        }
         let Found { path, attributes, .. } = &found;
         match self.renamed.get(&attributes.id) {
             Some(Renamed::Done | Renamed::Owed { .. }) => self.pay(found),

@@ -372,5 +372,6 @@ pub(crate) fn is_outcome(result: &[u8]) -> bool {
 
 #[inline]
 pub(super) fn op_of(mut command: &[u8]) -> Op<'_> {
-    codec::take(&mut command).expect("a command starts with an encoded operation")
+    (api::Scan::decode(command).or_else(|| codec::take(&mut command).ok()))
+        .expect("a command starts with an encoded operation")
 }

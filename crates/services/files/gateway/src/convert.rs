@@ -98,6 +98,12 @@ impl From<api::Entry> for pb::Entry {
     }
 }
 
+impl<E: Into<pb::Entry>> From<api::ScanPage<E>> for pb::ScanResponse {
+    fn from(api::ScanPage { entries, next }: api::ScanPage<E>) -> Self {
+        pb::ScanResponse { entries: entries.into_iter().map(Into::into).collect(), next }
+    }
+}
+
 impl From<api::Quota> for pb::QuotaGetResponse {
     fn from(api::Quota { names, bytes, used_names, used_bytes }: api::Quota) -> Self {
         pb::QuotaGetResponse { names, bytes, used_names, used_bytes }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use gridlog_client::routing::CallerNumber;
 use gridlog_client::{Error, Failure, Identity, Namespace, Terms};
 use gridlog_metadata::ImportBatch;
-use gridlog_metadata::api::{Answer, Collection, Op, Receipt, Txn};
+use gridlog_metadata::api::{Answer, Collection, Op, Receipt, Scan, Txn};
 use gridlog_protocol::{ClientId, Position};
 use tokio::sync::watch;
 use tonic::{Code, Response, Status};
@@ -205,6 +205,16 @@ impl Service {
             _ => return Err(status(Error::Unreadable)),
         };
         Ok(Response::new(pb::ListResponse { entries, more }))
+    }
+
+    async fn scan(&self, request: Request<pb::ScanRequest>) -> Reply<pb::ScanResponse> {
+        let pb::ScanRequest { ref path, ref start, ref prefix, limit, full } = *request.get_ref();
+        let op = Op::Scan { scan: Scan { path, start, prefix, limit }, is_full: full };
+        match execute(&request, None, op, None).await.map_err(status)? {
+            Answer::Scanned(page) => Ok(Response::new(page.into())),
+            Answer::FullScanned(page) => Ok(Response::new(page.into())),
+            _ => Err(status(Error::Unreadable)),
+        }
     }
 
     async fn lease_acquire(

@@ -205,7 +205,7 @@ impl Handlers {
         call: pb::Call,
         origin: Arc<Origin>,
     ) -> Result<Handling<'_>, Status> {
-        if !(call.method.contains("List") || call.method == "Read") {
+        if !(call.method.contains("List") || matches!(&*call.method, "Read" | "Scan")) {
             return self.run(&call, origin);
         }
         let handlers = self.clone();

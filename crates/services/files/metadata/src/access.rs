@@ -6,7 +6,7 @@ use gridlog_machine::feed::{Question, Scope};
 use gridlog_machine::{Route, codec};
 
 use crate::Path;
-use crate::api::{Op, decode_command, partition_of, volume_of};
+use crate::api::{Op, decode_command, decode_query, partition_of, volume_of};
 
 /// Whether a client that has `volumes`, or all if that is `None`, may send this encoded request.
 ///
@@ -74,7 +74,7 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
         let Ok(path) = str::from_utf8(filter) else { return false };
         return Path::parse(path).is_ok() && granted(path) && asks_only_about(path, scope, route);
     }
-    let Ok((op, options)) = decode_command(request) else { return false };
+    let Ok((op, options)) = decode_query(request) else { return false };
     let is_allowed = match op.general() {
         _ if options.makes_room => false,
         Op::Move { to, .. } | Op::Exchange { to, .. } => granted(to),

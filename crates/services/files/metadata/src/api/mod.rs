@@ -8,6 +8,7 @@ mod general;
 mod layout;
 mod lock_depth;
 mod reply;
+mod scan;
 mod trash;
 mod txn;
 
@@ -22,6 +23,7 @@ pub use self::forcing::*;
 pub use self::general::*;
 pub use self::layout::*;
 pub use self::reply::*;
+pub use self::scan::*;
 pub use self::trash::*;
 pub use self::txn::*;
 use crate::hidden::home_of_trash;
@@ -299,6 +301,12 @@ pub enum Op<'a> {
     /// Asks the home partition who holds the entry `id` in the trash of the volume at `path`. Answers
     /// [`Answer::Holders`].
     TrashHolders { path: &'a str, id: u64 },
+    /// Answers [`Answer::Scanned`], or [`Answer::FullScanned`]. Only [`Scan::decode`] reads it.
+    Scan {
+        #[serde(borrow, deserialize_with = "scan::refuse")]
+        scan: Scan<'a>,
+        is_full: bool,
+    },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -375,6 +383,8 @@ pub enum Answer {
     Dead(DeadPage),
     /// Whether the whole page was still there, and is now forgotten. Otherwise nothing was.
     Forgotten(bool),
+    Scanned(ScanPage<Entry>),
+    FullScanned(ScanPage<FullEntry>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -467,6 +477,7 @@ impl<'a> Op<'a> {
                 | Op::TrashHolders { .. }
                 | Op::FindLease { .. }
                 | Op::CollectList { .. }
+                | Op::Scan { .. }
                 | Op::NeedsReaping
         )
     }
@@ -543,6 +554,7 @@ impl<'a> Op<'a> {
             | Op::Table { path, .. }
             | Op::Sizes { path, .. }
             | Op::ListPart { path, .. }
+            | Op::Scan { scan: Scan { path, .. }, .. }
             | Op::Survey { path, .. } => path,
             Op::Holdings { .. } | Op::NeedsReaping | Op::Reap => "/",
         }

@@ -4,7 +4,9 @@ use gridlog_machine::codec::{self, Malformed};
 use gridlog_machine::{Participants, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Entry, Error, FullEntry, Imported, MAX_CARRIED_BYTES, Op, Outcome, Quota};
+use super::{
+    Answer, Entry, Error, FullEntry, Imported, MAX_CARRIED_BYTES, Op, Outcome, Quota, Scan,
+};
 
 /// What may follow the operation in a command. A command without options has the defaults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,7 +75,13 @@ impl Options {
     }
 }
 
-/// Reads a command or a query.
+/// Reads a query. Only a [`Scan`] makes that differ from reading a command.
+#[inline(always)]
+pub fn decode_query(query: &[u8]) -> Result<(Op<'_>, Options), Malformed> {
+    Scan::decode(query).map_or_else(|| decode_command(query), |op| Ok((op, Options::default())))
+}
+
+/// Reads a command, or any query but a [`Scan`].
 #[inline(always)]
 pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed> {
     let op = codec::take(&mut command)?;

@@ -1,10 +1,11 @@
 //! Decodes and validates operations, and says why one was not carried out.
 
+use gridlog_machine::codec::Malformed;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{
     Answer, Error, Guard, Kind, LeaseAction, MAX_KEEP_S, MAX_NAME_BYTES, MAX_NUMBER, Op, Options,
-    ROOT_PARTITION, Redirect, Reply, decode_command,
+    ROOT_PARTITION, Redirect, Reply, decode_command, decode_query,
 };
 use crate::path::Path;
 
@@ -26,7 +27,17 @@ pub enum Refusal {
 impl<'a> Command<'a> {
     #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Error> {
-        let (op, options) = decode_command(bytes).map_err(|_| Error::Invalid)?;
+        Self::checked(decode_command(bytes))
+    }
+
+    #[inline(always)]
+    pub fn parse_query(bytes: &'a [u8]) -> Result<Self, Error> {
+        Self::checked(decode_query(bytes))
+    }
+
+    #[inline(always)]
+    fn checked(decoded: Result<(Op<'a>, Options), Malformed>) -> Result<Self, Error> {
+        let (op, options) = decoded.map_err(|_| Error::Invalid)?;
         Self::check_numbers(&op)?;
         Ok(Command { op, path: Self::path_of(&op)?, options })
     }
@@ -103,6 +114,7 @@ fn is_in_range(op: &Op<'_>) -> bool {
         | Op::ListPart { after, limit, .. }
         | Op::ListFull { after, limit, .. }
         | Op::ListFullPart { after, limit, .. } => limit != Some(0) && is_short(after),
+        Op::Scan { scan, .. } => scan.fault().is_none(),
         Op::Routes { after, .. } => is_short(after),
         Op::Transfer { start, end, to, .. } => is_range(start, end) && to != ROOT_PARTITION,
         Op::Survey { start, end, .. } | Op::Sizes { start, end, .. } => is_range(start, end),

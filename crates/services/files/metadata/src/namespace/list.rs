@@ -29,7 +29,7 @@ const CHECKED_BYTES_PER_NS: usize = 10;
 
 /// Charges for an entry's data and extended attributes, which a plain page passes over.
 #[inline]
-fn charge_for_details(packed: Packed<'_>) {
+pub(super) fn charge_for_details(packed: Packed<'_>) {
     if packed.0.len() > 8 * CHECKED_BYTES_PER_NS {
         work::report((packed.0.len() / CHECKED_BYTES_PER_NS) as u64);
     }

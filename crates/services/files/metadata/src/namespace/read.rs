@@ -111,6 +111,7 @@ impl Namespace {
             Op::ListFull { after, limit, .. } | Op::ListFullPart { after, limit, .. } => {
                 self.list_full(log_ms, path, after, limit)?
             }
+            Op::Scan { scan, is_full } => return self.scan(log_ms, (path, scan), is_full, result),
             Op::QuotaGet { .. } => self.quota(path)?,
             Op::Routes { after, extra_bytes, .. } => {
                 self.routes(path, after.unwrap_or(""), extra_bytes)?

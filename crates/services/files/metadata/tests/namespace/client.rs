@@ -101,7 +101,7 @@ impl Service {
         }
     }
 
-    fn owner_in(&mut self, directory: &str, name: &str) -> PartitionId {
+    pub fn owner_in(&mut self, directory: &str, name: &str) -> PartitionId {
         let Answer::Routes(mut routes) = self.ask_home(Op::Routes {
             path: directory,
             after: Some(name),

@@ -21,6 +21,7 @@ mod pages;
 mod pauses;
 mod ranges;
 mod renames;
+mod scans;
 mod trash;
 mod txn;
 mod uneven;
