@@ -6,5 +6,9 @@
 
 **Cause.** The HTTP/2 library has one budget of small frames for a connection, and each stream brings its own window of them.
 
-**Open.** The fault case of this name shows it. gridlog's own clients use one such stream. hyper 1.13 still does not pass on h2's setting for the budget, which is half of the connection's window.
+**At first it stayed open.** gridlog's own clients use one such stream. hyper 1.13 still does not pass on h2's setting for the budget, which is half of the connection's window.
 A window that is large enough for every stream would let one connection hold about a gigabyte of small frames, so that was not done.
+
+**Fix.** That of [far-gateway-fails-a-batch](far-gateway-fails-a-batch.md).
+
+**Test.** The fault case of this name.

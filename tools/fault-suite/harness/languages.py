@@ -13,7 +13,7 @@ sys.path.insert(0, os.path.abspath("clients/python"))
 import gridlog  # noqa: E402
 from gridlog.v1 import namespace_pb2, namespace_pb2_grpc  # noqa: E402
 
-__all__ = ["go_program", "gridlog", "stub"]
+__all__ = ["go_program", "gridlog", "namespace_pb2", "stub"]
 
 
 def stub(address):

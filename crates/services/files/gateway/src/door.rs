@@ -3,18 +3,18 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures_util::future::select_all;
 use gridlog_client::Revocable;
 use gridlog_transport::tls::{Holder, Peer, Tls};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 use tokio_rustls::TlsAcceptor;
-use tonic::transport::server::Connected;
 
 use crate::callers::{Caller, Callers};
 
@@ -22,6 +22,9 @@ use crate::callers::{Caller, Callers};
 const HANDSHAKE: Duration = Duration::from_secs(3);
 const HURRIED_HANDSHAKE: Duration = Duration::from_millis(250);
 const AFTER_ACCEPT_FAILS: Duration = Duration::from_millis(50);
+/// h2 reads for as long as there are bytes, and only then can its frames be taken. Its budget for small
+/// frames is half of the connection's window at 256 bytes each, which these many bytes cannot use up.
+const BYTES_BETWEEN_YIELDS: usize = 64 << 10;
 
 pub struct Door {
     pub tls: Option<Tls>,
@@ -38,7 +41,9 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 pub struct Connection {
     stream: Box<dyn Stream>,
-    caller: Arc<Caller>,
+    pub caller: Arc<Caller>,
+    pub heard_at: Arc<Mutex<Instant>>,
+    bytes_since_yield: usize,
     _seat: OwnedSemaphorePermit,
 }
 
@@ -82,7 +87,8 @@ impl Door {
         let full = || io::Error::other("too many connections");
         let seat = self.seats.clone().try_acquire_owned().map_err(|_| full())?;
         let caller = Arc::new(self.callers.admit(holder).ok_or_else(full)?);
-        let connection = Connection { stream, caller, _seat: seat };
+        let heard_at = Arc::new(Mutex::new(Instant::now()));
+        let connection = Connection { stream, caller, heard_at, bytes_since_yield: 0, _seat: seat };
         self.admitted.send(connection).await.map_err(|_| io::Error::other("stopping"))
     }
 
@@ -107,21 +113,22 @@ async fn authenticate(tls: &Tls, socket: TcpStream) -> io::Result<(Box<dyn Strea
     Ok((Box::new(Revocable::new(stream, peer, tls)), holder))
 }
 
-impl Connected for Connection {
-    type ConnectInfo = Arc<Caller>;
-
-    fn connect_info(&self) -> Arc<Caller> {
-        self.caller.clone()
-    }
-}
-
 impl AsyncRead for Connection {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        if self.bytes_since_yield >= BYTES_BETWEEN_YIELDS {
+            self.bytes_since_yield = 0;
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        self.bytes_since_yield += buffer.filled().len() - before;
+        *self.heard_at.lock() = Instant::now();
+        Poll::Ready(Ok(()))
     }
 }
 

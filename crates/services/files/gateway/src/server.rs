@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::middleware::{from_fn, from_fn_with_state};
-use futures_util::{Stream, future, stream};
 use gridlog_client::{Cluster, admin};
 use gridlog_cluster::{Config, certificates, raise_file_limit, stock};
 use gridlog_node::choose_for_gateway;
@@ -16,28 +15,21 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
 use tonic::service::Routes;
-use tonic::transport::Server;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
-use crate::callers::{CALLS_ON_A_CONNECTION, Callers};
-use crate::door::{Connection, Door};
+use crate::callers::Callers;
+use crate::door::Door;
 use crate::pb::calls_server::CallsServer;
 use crate::pb::namespace_server::{NamespaceServer, SERVICE_NAME};
 use crate::pb::streams_server::{self, StreamsServer};
 use crate::request::LONGEST_CALL;
 use crate::service::Service;
-use crate::{anchors, cluster_id, memory, pb, shared, streams};
+use crate::{anchors, cluster_id, http2, memory, pb, shared, streams};
 
 const STRANGERS: usize = 512;
 const CONNECTIONS: usize = 1 << 15;
-/// h2 closes a connection once its unread frames, at 256 bytes each, take half of the connection's window.
-/// So a stream's own window must hold its sender back long before that, even if each frame is one small call.
-const STREAM_WINDOW_BYTES: u32 = (64 << 10) - 1;
-const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 const REQUEST_BYTES: usize = 1 << 20;
-/// A caller that has vanished gives up its connection after twice this.
-const KEEPALIVE: Duration = Duration::from_secs(20);
 const TENDING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
@@ -66,8 +58,6 @@ pub enum GatewayError {
          set it up with `gridlog certs`, or pass --insecure"
     )]
     Insecure(SocketAddr),
-    #[error("the server failed")]
-    Server(#[from] tonic::transport::Error),
 }
 
 /// A gateway that is listening, and has yet to [`serve`](Self::serve).
@@ -152,16 +142,8 @@ impl Gateway {
             .layer(from_fn(anchors::advise))
             .layer(from_fn(memory::charge_call))
             .layer(from_fn_with_state(served, cluster_id::check));
-        let routes = Routes::from(router);
 
-        let serving = Server::builder()
-            .max_concurrent_streams(CALLS_ON_A_CONNECTION)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .http2_keepalive_interval(Some(KEEPALIVE))
-            .http2_keepalive_timeout(Some(KEEPALIVE))
-            .add_routes(routes)
-            .serve_with_incoming_shutdown(incoming(connections, is_stopping), future::pending());
+        let serving = http2::serve(connections, router, is_stopping);
         let running = async {
             tokio::select! {
                 () = stop => {}
@@ -176,12 +158,12 @@ impl Gateway {
             sleep(LONGEST_CALL).await;
             tokio::join!(sleep(TENDING), callers.close_sessions());
         };
-        let served = tokio::select! {
-            served = serving => served,
-            () = running => Ok(()),
-        };
+        tokio::select! {
+            () = serving => {}
+            () = running => {}
+        }
         callers.close_sessions().await;
-        Ok(served?)
+        Ok(())
     }
 }
 
@@ -198,21 +180,6 @@ async fn listen_on(
         listeners.push(listener);
     }
     Ok((addresses, listeners))
-}
-
-/// The server begins to stop when this ends. Ending closes the connections that were still on
-/// their way in, whose callers would otherwise hear nothing until the process exits.
-fn incoming(
-    connections: mpsc::Receiver<Connection>,
-    is_stopping: watch::Receiver<bool>,
-) -> impl Stream<Item = io::Result<Connection>> {
-    stream::unfold((connections, is_stopping), |(mut connections, mut is_stopping)| async {
-        let next = tokio::select! {
-            next = connections.recv() => next?,
-            _ = is_stopping.changed() => return None,
-        };
-        Some((Ok(next), (connections, is_stopping)))
-    })
 }
 
 fn credentials(config: &gridlog_cluster::Tls) -> Result<Tls, GatewayError> {
