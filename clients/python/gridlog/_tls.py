@@ -6,6 +6,7 @@ certificate in place of the authority. gRPC accepts no other, also when it dials
 """
 
 import contextlib
+import re
 import socket
 import ssl
 import threading
@@ -21,10 +22,13 @@ import grpc
 from . import errors
 from ._authority_file import certificates_in, decode, revoked_in
 from ._process import Process, this_process
+from ._trust_anchors import trust_anchors
 
 GATEWAY_DNS_NAME = "gateway.gridlog"
 GATEWAY_URI = "gridlog:gateway:"
 READING_PERIOD = 1.0
+# gRPC knows other forms of address, which the client's own connection could not follow.
+ADDRESS = re.compile(r"(?:dns:///)?((?:\[[^]]+\]|[^:/]+):[0-9]+)")
 
 
 @dataclass(frozen=True)
@@ -57,7 +61,9 @@ class Trust:
     """
 
     def __init__(self, tls: Tls, address: str):
-        self._tls, self._address = tls, address
+        if not (plain := ADDRESS.fullmatch(address)):
+            raise ValueError(f"with TLS, give each gateway as HOST:PORT, and not as {address!r}")
+        self._tls, self._address = tls, plain[1]
         self._rules = Rules(b"", frozenset())
         # ca.pem as it was last read, and NAME.pem as it was when it was last sound.
         self._saved: bytes | None = None
@@ -117,7 +123,7 @@ class Trust:
 
     def _fetch_certificate(self, deadline: float) -> tuple[list[str], bytes]:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.load_verify_locations(cadata=self._rules.authority.decode())
+        context.load_verify_locations(cadata=trust_anchors(self._rules.authority.decode()))
         # The authority may be an intermediate, whose own issuer is not to be trusted.
         context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         # A gateway shows its certificate before it asks for the client's.

@@ -149,3 +149,21 @@ def test_an_authority_that_is_commented_out_loses_its_watches(cluster, own):
         files.timeout = watch._timeout = 1
         eventually(lambda: outcome(files) != "served")
         pytest.raises(errors.Unavailable, ThreadPoolExecutor().submit(next, changes).result, LONG)
+
+
+def test_an_address_that_only_grpc_could_follow_is_refused_at_once(cluster, own):
+    with pytest.raises(ValueError, match="HOST:PORT"):
+        client(own, f"ipv4:{cluster.addresses[0]}")
+    cluster.run("certs", "--dir", own, "revoke", "retired", "--force")
+    with client(own, f"dns:///{cluster.addresses[0]}") as files:
+        eventually(lambda: outcome(files) == "served")
+
+
+def test_a_gateway_of_another_authority_is_not_pinned(cluster, own):
+    other = cluster.folder / "other"
+    cluster.spawn("up", "--tls", "--dir", other)
+    shutil.copy(other / "certs/ca.pem", own)
+    with open(own / "ca.pem", "a") as file:
+        file.write("revoked: retired\n")
+    with client(own, cluster.addresses[0]) as files:
+        eventually(lambda: "CERTIFICATE_VERIFY_FAILED" in outcome(files))
