@@ -87,3 +87,18 @@ def test_forgetting_a_page_says_whether_it_was_still_there(new_cluster):
         files.delete("/acme/f")
         receipt = files.dead_page("/acme").receipt
         assert [files.forget("/acme", receipt) for _ in range(2)] == [True, False]
+
+
+def test_invalid_says_what_was_wrong(files):
+    files.create("/acme/f")
+    twice = gridlog.Txn().create("/acme/g").delete("/acme/g")
+    for cause, call in {
+        "a name is empty": lambda: files.create("/acme//f"),
+        "4,096 bytes": lambda: files.create("/acme/g", data=bytes(5000)),
+        "go with `recursive`": lambda: files.delete("/acme/f", permanent=True),
+        "needs a `token`": lambda: files.set_attr("/acme/f", id=7),
+        "overlaps step 0": lambda: files.commit(twice),
+        "are not names": lambda: files.watch("/acme/.."),
+    }.items():
+        with pytest.raises(errors.Invalid, match=cause):
+            call()

@@ -22,6 +22,7 @@
 //!
 //! [`api`] has the service's operations, answers and errors. [`admin`] is for operators' tools.
 
+mod explain;
 mod namespace;
 mod namespace_pipeline;
 pub mod routing;

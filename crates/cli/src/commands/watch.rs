@@ -11,7 +11,7 @@ use serde_json::{Map, Value, json};
 
 use super::files::without_last_slash;
 use crate::common::{ConfigPath, Timeout, block_on, eprintln};
-use crate::errors::{PATH_RULES, explain_failure};
+use crate::errors::explain_failure;
 use crate::signals::interrupted;
 use crate::{escape, json};
 
@@ -172,7 +172,9 @@ fn explain(error: WatchError, cluster: &Cluster) -> anyhow::Error {
             anyhow!("{}: {}", Error::Failed(failure).name(), explain_failure(failure, cluster))
         }
         WatchError::Trimmed { .. } => anyhow!("trimmed: {error}"),
-        WatchError::InvalidPath => anyhow!("invalid: {error}: {PATH_RULES}"),
+        WatchError::InvalidPath => {
+            anyhow!("invalid: {error}: {}", gridlog_metadata::api::PATH_RULES)
+        }
         WatchError::Future { .. } => anyhow!("invalid: {error}"),
         WatchError::Unreadable => error.into(),
     }

@@ -247,12 +247,14 @@ pub fn without_last_slash(text: &str) -> &str {
     text.strip_suffix('/').filter(|rest| !rest.is_empty()).unwrap_or(text)
 }
 
-pub fn path(text: &str) -> Result<String, &'static str> {
+pub fn path(text: &str) -> Result<String, String> {
     let text = without_last_slash(text);
-    gridlog_metadata::Path::parse(text).map(|_| text.to_owned()).map_err(|_| errors::PATH_RULES)
+    gridlog_metadata::Path::parse(text)
+        .map(|_| text.to_owned())
+        .map_err(|_| gridlog_metadata::api::fault_of_path(text))
 }
 
-fn path_as_typed(text: &str) -> Result<String, &'static str> {
+fn path_as_typed(text: &str) -> Result<String, String> {
     path(text).map(|_| text.to_owned())
 }
 

@@ -99,7 +99,10 @@ pub fn run(Args { mut steps, timeout }: Args, config: &ConfigPath) -> anyhow::Re
     if steps.is_empty() {
         let input = gridlog_text::decoded(io::stdin().lock()).take(MAX_INPUT_BYTES);
         let text = io::read_to_string(input).context("cannot read the steps")?;
-        ensure!((text.len() as u64) < MAX_INPUT_BYTES, errors::TXN_RULES);
+        ensure!(
+            (text.len() as u64) < MAX_INPUT_BYTES,
+            "a transaction has 1 to 64 steps, in 64 KiB"
+        );
         steps.extend(gridlog_text::numbered_lines(&text).map(|(_, line)| line.into()));
     }
     let (mut txn, mut index) = (Txn::default(), 0);
@@ -117,7 +120,7 @@ pub fn run(Args { mut steps, timeout }: Args, config: &ConfigPath) -> anyhow::Re
         let answers = outcome.map_err(|failure| match failure {
             TxnError::Whole(error) => errors::about(error, txn.op(), &cluster),
             TxnError::Step(step @ StepError { error, .. }) => {
-                anyhow!("{} [{}]", errors::explain_step(step), Error::from(error).name())
+                anyhow!("{} [{}]", txn.op().explain_step(step), Error::from(error).name())
             }
         })?;
         for answer in answers {

@@ -1,12 +1,11 @@
 //! The lines that come out.
 
 use gridlog_metadata::api::{
-    Answer, Attributes, DeadFile, DeadPage, Details, Entry, FullEntry, ScanPage, StepError,
+    Answer, Attributes, DeadFile, DeadPage, Details, Entry, FullEntry, Op, ScanPage, StepError,
 };
 use gridlog_protocol::ClientId;
 use serde_json::{Map, Value, json};
 
-use crate::errors::explain_step;
 use crate::json;
 
 pub fn of(answer: Answer) -> Value {
@@ -39,9 +38,6 @@ pub fn of(answer: Answer) -> Value {
         Answer::Txn(Ok(steps)) => {
             json!({ "results": Vec::from_iter(steps.into_iter().map(|it| of(it.into()))) })
         }
-        Answer::Txn(Err(failure @ StepError { index, error: why })) => {
-            return join(error(why.into(), &explain_step(failure)), json!({ "index": index }));
-        }
         Answer::Trash(page) => json!(page),
         Answer::Dead(DeadPage { entries, receipt }) => json!({
             "entries": Vec::from_iter(entries.into_iter().map(of_dead_file)),
@@ -53,6 +49,10 @@ pub fn of(answer: Answer) -> Value {
         layout => json!(layout),
     };
     join(json!({ "ok": true }), fields)
+}
+
+pub fn refused_step(txn: Op<'_>, step: StepError) -> Value {
+    join(error(step.error.into(), &txn.explain_step(step)), json!({ "index": step.index }))
 }
 
 pub fn session(client: ClientId) -> Value {

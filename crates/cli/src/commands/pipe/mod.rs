@@ -141,6 +141,7 @@ async fn serve(line: &Line, namespace: &Namespace, cluster: &Cluster) -> Value {
         });
     };
     match namespace.execute_as(line.identity, op).await {
+        Ok(Answer::Txn(Err(step))) => answer::refused_step(op, step),
         Ok(answer) => answer::of(answer),
         Err(Error::Failed(failure))
             if line.identity.is_some()

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use gridlog_client::{Failure, Identity};
+use gridlog_client::Identity;
 use gridlog_metadata::{ImportBatch, NewEntry, api};
 use gridlog_protocol::log_format::MAX_KEPT_RESULTS;
 use gridlog_protocol::{ClientId, Seq};
@@ -146,16 +146,16 @@ impl From<api::Imported> for pb::ImportResponse {
 }
 
 impl TryFrom<&pb::ImportRequest> for ImportBatch {
-    type Error = Failure;
+    type Error = String;
 
-    fn try_from(request: &pb::ImportRequest) -> Result<ImportBatch, Failure> {
+    fn try_from(request: &pb::ImportRequest) -> Result<ImportBatch, String> {
         let mut batch = ImportBatch::new(&request.path);
-        for entry in &request.entries {
+        for (index, entry) in request.entries.iter().enumerate() {
             let kind = match entry.kind() {
                 pb::Kind::File => api::Kind::File,
                 pb::Kind::Directory => api::Kind::Directory,
                 pb::Kind::Symlink => api::Kind::Symlink,
-                pb::Kind::Unspecified => return Err(Failure::Invalid),
+                pb::Kind::Unspecified => return Err(format!("entry {index} has no `kind`")),
             };
             let &pb::NewEntry {
                 ref directory,
@@ -174,7 +174,9 @@ impl TryFrom<&pb::ImportRequest> for ImportBatch {
                 directory,
                 NewEntry { name, kind, size, mode, owner, mtime_ms, group, data, xattrs },
             ) {
-                return Err(Failure::Invalid);
+                return Err(format!(
+                    "an import takes 256 KiB, which the first {index} entries fill"
+                ));
             }
         }
         Ok(batch)

@@ -17,6 +17,15 @@ pub fn status(error: impl Into<Error>) -> Status {
     named(error.name(), nearest_code(error), error)
 }
 
+/// The same, with what `op` shows of the cause.
+pub fn status_of(error: Error, op: api::Op<'_>) -> Status {
+    named(error.name(), nearest_code(error), error.explain(op))
+}
+
+pub fn invalid(why: impl Display) -> Status {
+    named("invalid", Code::InvalidArgument, why)
+}
+
 pub fn named(name: &'static str, code: Code, why: impl Display) -> Status {
     let mut status = Status::new(code, format!("{name}: {why}"));
     status.metadata_mut().insert(ERROR_TRAILER, MetadataValue::from_static(name));

@@ -9,12 +9,12 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use prost::Message;
-use tonic::{Code, Response, Status};
+use tonic::{Response, Status};
 
 use crate::callers::Caller;
 use crate::cluster_id::UncheckedLog;
 use crate::pb;
-use crate::refusal::named;
+use crate::refusal::invalid;
 
 /// No operation is retried for longer, whatever its caller's deadline.
 pub const LONGEST_CALL: Duration = Duration::from_secs(10);
@@ -67,7 +67,6 @@ pub fn pass<'a, Q: Message + Default, A: Message, F>(
 where
     F: Future<Output = Result<Response<A>, Status>> + Send + 'a,
 {
-    let invalid = |why| named("invalid", Code::InvalidArgument, why);
     let message = Q::decode(&call.request[..]).map_err(invalid)?;
     let callers_timeout =
         (call.timeout_ms > 0).then(|| Duration::from_millis(call.timeout_ms.into()));

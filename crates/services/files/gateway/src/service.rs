@@ -4,19 +4,19 @@ use std::time::{Duration, Instant};
 
 use gridlog_client::routing::CallerNumber;
 use gridlog_client::{Error, Failure, Identity, Namespace, Terms};
-use gridlog_metadata::ImportBatch;
-use gridlog_metadata::api::{Answer, Collection, Op, Receipt, Scan, Txn};
+use gridlog_metadata::api::{Answer, Collection, Op, Receipt, Scan, Txn, fault_of_path};
+use gridlog_metadata::{ImportBatch, Path};
 use gridlog_protocol::{ClientId, Position};
 use tokio::sync::watch;
-use tonic::{Code, Response, Status};
+use tonic::{Response, Status};
 
 use crate::callers::Caller;
 use crate::cluster_id::UncheckedLog;
 use crate::feed::{self, Feed};
 use crate::pb;
-use crate::refusal::{named, status};
+use crate::refusal::{invalid, status, status_of};
 use crate::request::{Request, caller, patience};
-use crate::writes::Write;
+use crate::writes::{Write, txn_response};
 
 pub struct Service {
     pub is_stopping: watch::Receiver<bool>,
@@ -33,7 +33,7 @@ macro_rules! answer {
         }
     };
     ($request:expr, $identity:expr, $op:expr, $answer:pat => $response:expr) => {
-        match execute(&$request, $identity, $op, None).await.map_err(status)? {
+        match execute(&$request, $identity, $op, None).await? {
             $answer => Ok(Response::new($response)),
             _ => Err(status(Error::Unreadable)),
         }
@@ -107,8 +107,8 @@ impl Service {
     }
 
     async fn txn(&self, request: Request<pb::TxnRequest>) -> Reply<pb::TxnResponse> {
-        let txn = Txn::try_from(request.get_ref()).map_err(status)?;
-        answer!(request, request.get_ref().identity, txn.op(), Answer::Txn(it) => it.into())
+        let txn = Txn::try_from(request.get_ref()).map_err(invalid)?;
+        answer!(request, request.get_ref().identity, txn.op(), Answer::Txn(it) => txn_response(&txn, it))
     }
 
     async fn trash_set(
@@ -164,7 +164,7 @@ impl Service {
     ) -> Reply<pb::CollectForgetResponse> {
         let pb::CollectForgetRequest { identity, ref path, ref receipt } = *request.get_ref();
         let op = Op::CollectForget { path, receipt: parse_receipt(receipt)? };
-        let forgotten = match execute(&request, identity, op, None).await.map_err(status)? {
+        let forgotten = match execute(&request, identity, op, None).await? {
             Answer::Forgotten(is_forgotten) => Some(is_forgotten),
             Answer::Done => None,
             _ => return Err(status(Error::Unreadable)),
@@ -173,7 +173,7 @@ impl Service {
     }
 
     async fn import(&self, request: Request<pb::ImportRequest>) -> Reply<pb::ImportResponse> {
-        let batch = ImportBatch::try_from(request.get_ref()).map_err(status)?;
+        let batch = ImportBatch::try_from(request.get_ref()).map_err(invalid)?;
         let identity = request.get_ref().identity;
         answer!(request, identity, batch.op(), Answer::Imported(imported) => imported.into())
     }
@@ -181,7 +181,7 @@ impl Service {
     async fn stat(&self, request: Request<pb::StatRequest>) -> Reply<pb::StatResponse> {
         let pb::StatRequest { ref path, full } = *request.get_ref();
         let op = if full { Op::StatFull { path } } else { Op::Stat { path } };
-        let attributes = match execute(&request, None, op, None).await.map_err(status)? {
+        let attributes = match execute(&request, None, op, None).await? {
             Answer::Stat(attributes) => attributes.into(),
             Answer::FullStat(attributes, details) => (attributes, *details).into(),
             _ => return Err(status(Error::Unreadable)),
@@ -197,7 +197,7 @@ impl Service {
         } else {
             Op::List { path, after, limit }
         };
-        let (entries, more) = match execute(&request, None, op, None).await.map_err(status)? {
+        let (entries, more) = match execute(&request, None, op, None).await? {
             Answer::Page { entries, more } => (entries.into_iter().map(Into::into).collect(), more),
             Answer::FullPage { entries, more } => {
                 (entries.into_iter().map(Into::into).collect(), more)
@@ -210,7 +210,7 @@ impl Service {
     async fn scan(&self, request: Request<pb::ScanRequest>) -> Reply<pb::ScanResponse> {
         let pb::ScanRequest { ref path, ref start, ref prefix, limit, full } = *request.get_ref();
         let op = Op::Scan { scan: Scan { path, start, prefix, limit }, is_full: full };
-        match execute(&request, None, op, None).await.map_err(status)? {
+        match execute(&request, None, op, None).await? {
             Answer::Scanned(page) => Ok(Response::new(page.into())),
             Answer::FullScanned(page) => Ok(Response::new(page.into())),
             _ => Err(status(Error::Unreadable)),
@@ -262,6 +262,7 @@ impl Service {
         let (caller, pb::WatchRequest { path, after }) = (caller(&request), request.get_ref());
         // A watcher is shown nothing from outside the volume of its path.
         caller.check(Op::Stat { path }).map_err(status)?;
+        Path::parse(path).map_err(|_| invalid(fault_of_path(path)))?;
         let turn = caller.turn_for_watch().map_err(status)?;
         let namespace = Namespace::from(caller.client().with_timeout(patience(&request)));
         let watch = namespace.watch(path, after.map(Position)).await.map_err(feed::status)?;
@@ -276,8 +277,8 @@ async fn write<T: Write>(
     found_at: Option<&mut String>,
 ) -> Result<Answer, Status> {
     let encoded = request.get_ref().encoded();
-    let op = request.get_ref().op(&encoded).ok_or_else(|| status(Failure::Invalid))?;
-    execute(request, identity, op, found_at).await.map_err(status)
+    let op = request.get_ref().op(&encoded).map_err(invalid)?;
+    execute(request, identity, op, found_at).await
 }
 
 /// A field whose zero destroys something has no default.
@@ -287,12 +288,12 @@ fn required<T>(name: &str, field: Option<T>) -> Result<T, Status> {
             "`{name}` must be given, and nothing was done; \
              a client of release 0.2.0 leaves out a 0 or a false, so upgrade it to send one"
         );
-        named("invalid", Code::InvalidArgument, why)
+        invalid(why)
     })
 }
 
 fn parse_receipt(text: &str) -> Result<Receipt, Status> {
-    text.parse().map_err(|_| status(Failure::Invalid))
+    text.parse().map_err(invalid)
 }
 
 /// Returns the new entry's ID and version.
@@ -312,7 +313,7 @@ fn execute<T>(
     identity: Option<pb::Identity>,
     op: Op<'_>,
     found_at: Option<&mut String>,
-) -> impl Future<Output = Result<Answer, Error>> {
+) -> impl Future<Output = Result<Answer, Status>> {
     let number =
         identity.map(|it| CallerNumber { identity: it.into(), floor: it.floor_in_force() });
     async move {
@@ -338,7 +339,7 @@ fn execute<T>(
         }
         let error = outcome.as_ref().map_or_else(|it| Some(it.name()), Answer::error_label);
         caller.count(op.label(), error, began.elapsed());
-        outcome
+        outcome.map_err(|error| status_of(error, op))
     }
 }
 

@@ -1,9 +1,8 @@
 //! The operation for each write that may stand alone or be a step of a transaction.
 
-use gridlog_client::Failure;
 use gridlog_metadata::api::{
-    EndedLeases, Fields, Guard, Kind, LeaseAction, LeaseTokens, Op, StepAnswer, StepError, Txn,
-    TxnOutcome, Xattrs,
+    EndedLeases, Error, Fields, Guard, Kind, LeaseAction, LeaseTokens, Op, StepAnswer, StepError,
+    Txn, TxnOutcome, Xattrs,
 };
 
 use crate::convert::xattrs;
@@ -22,13 +21,15 @@ impl From<Xattrs> for Encoded {
     }
 }
 
+/// The operation, or which of the request's fields contradict each other.
+type Translated<'a> = Result<Op<'a>, &'static str>;
+
 pub trait Write {
     fn encoded(&self) -> Encoded {
         Encoded::default()
     }
 
-    /// `None` if the request's flags contradict each other.
-    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>>;
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Translated<'a>;
 }
 
 /// The [`Fields`] of a request that has the usual attributes.
@@ -45,8 +46,9 @@ macro_rules! guard {
     };
 }
 
-fn following(id: Option<u64>, op: Op<'_>) -> Option<Op<'_>> {
-    if id.is_some() { op.following(id.filter(|&id| id != 0)) } else { Some(op) }
+fn following(id: Option<u64>, op: Op<'_>) -> Translated<'_> {
+    let Some(id) = id else { return Ok(op) };
+    op.following(Some(id).filter(|&id| id != 0)).ok_or("`id` needs a `token`, and no other `if_id`")
 }
 
 impl Write for pb::MkdirRequest {
@@ -54,10 +56,10 @@ impl Write for pb::MkdirRequest {
         xattrs(&self.xattrs, &[]).into()
     }
 
-    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Translated<'a> {
         let (path, fields) =
             (&self.path, fields!(self, None, self.data.as_deref(), encoded.xattrs));
-        Some(match self.parents {
+        Ok(match self.parents {
             true => Op::MakeAll { path, fields },
             false => Op::Make { path, kind: Kind::Directory, fields },
         })
@@ -69,9 +71,9 @@ impl Write for pb::CreateRequest {
         xattrs(&self.xattrs, &[]).into()
     }
 
-    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Translated<'a> {
         let fields = fields!(self, self.size, self.data.as_deref(), encoded.xattrs);
-        Some(Op::Make { path: &self.path, kind: Kind::File, fields })
+        Ok(Op::Make { path: &self.path, kind: Kind::File, fields })
     }
 }
 
@@ -80,9 +82,9 @@ impl Write for pb::SymlinkRequest {
         xattrs(&self.xattrs, &[]).into()
     }
 
-    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Translated<'a> {
         let fields = fields!(self, None, Some(self.target.as_bytes()), encoded.xattrs);
-        Some(Op::Make { path: &self.path, kind: Kind::Symlink, fields })
+        Ok(Op::Make { path: &self.path, kind: Kind::Symlink, fields })
     }
 }
 
@@ -91,7 +93,7 @@ impl Write for pb::SetAttrRequest {
         xattrs(&self.xattrs, &self.remove_xattrs).into()
     }
 
-    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Translated<'a> {
         let fields = fields!(self, self.size, self.data.as_deref(), encoded.xattrs);
         following(self.id, Op::Update { path: &self.path, fields, guard: guard!(self) })
     }
@@ -102,27 +104,26 @@ impl Write for pb::DeleteRequest {
         Encoded { lease_tokens: self.lease_tokens.iter().copied().collect(), ..Encoded::default() }
     }
 
-    fn op<'a>(&'a self, encoded: &'a Encoded) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, encoded: &'a Encoded) -> Translated<'a> {
         let (path, guard) = (&self.path, guard!(self));
         let leases =
             if self.break_leases { EndedLeases::All } else { encoded.lease_tokens.ended() };
         match (self.recursive, self.permanent) {
             (true, is_permanent) => {
-                Some(Op::RemoveAll { path, guard, is_permanent }.ending_leases(leases))
+                Ok(Op::RemoveAll { path, guard, is_permanent }.ending_leases(leases))
             }
-            (false, is_permanent) => {
-                (!is_permanent && leases == EndedLeases::NONE).then_some(Op::Remove { path, guard })
-            }
+            (false, false) if leases == EndedLeases::NONE => Ok(Op::Remove { path, guard }),
+            (false, _) => Err("`permanent`, `lease_tokens` and `break_leases` go with `recursive`"),
         }
     }
 }
 
 impl Write for pb::RenameRequest {
-    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Translated<'a> {
         let (from, to, guard) = (&self.path, &self.to, guard!(self));
         let to_guard =
             Guard { if_id: self.to_if_id, if_version: self.to_if_version, token: self.to_token };
-        Some(match self.exchange {
+        Ok(match self.exchange {
             true => Op::Exchange { from, to, guard, to_guard },
             false => Op::Move { from, to, replace: self.replace, guard, to_guard },
         })
@@ -130,80 +131,83 @@ impl Write for pb::RenameRequest {
 }
 
 impl Write for pb::LeaseAcquireRequest {
-    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Translated<'a> {
         let action = LeaseAction::Acquire { ttl_ms: self.ttl_ms };
-        Some(Op::Lease { path: &self.path, if_id: self.if_id, action })
+        Ok(Op::Lease { path: &self.path, if_id: self.if_id, action })
     }
 }
 
 impl Write for pb::LeaseRenewRequest {
-    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Translated<'a> {
         let action = LeaseAction::Renew { token: self.token, ttl_ms: self.ttl_ms };
         following(self.id, Op::Lease { path: &self.path, if_id: self.if_id, action })
     }
 }
 
 impl Write for pb::LeaseReleaseRequest {
-    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Translated<'a> {
         let action = LeaseAction::Release { token: self.token };
         following(self.id, Op::Lease { path: &self.path, if_id: self.if_id, action })
     }
 }
 
 impl Write for pb::QuotaSetRequest {
-    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
+    fn op<'a>(&'a self, _: &'a Encoded) -> Translated<'a> {
         let pb::QuotaSetRequest { ref path, if_id, names, bytes, .. } = *self;
-        Some(Op::Limit { path, if_id, names, bytes })
+        Ok(Op::Limit { path, if_id, names, bytes })
     }
 }
 
 impl Write for pb::Check {
-    fn op<'a>(&'a self, _: &'a Encoded) -> Option<Op<'a>> {
-        Some(Op::Check { path: &self.path, guard: guard!(self), is_absent: self.absent })
+    fn op<'a>(&'a self, _: &'a Encoded) -> Translated<'a> {
+        Ok(Op::Check { path: &self.path, guard: guard!(self), is_absent: self.absent })
     }
 }
 
 impl TryFrom<&pb::TxnRequest> for Txn {
-    type Error = Failure;
+    type Error = String;
 
-    fn try_from(request: &pb::TxnRequest) -> Result<Txn, Failure> {
+    fn try_from(request: &pb::TxnRequest) -> Result<Txn, String> {
         use pb::txn_op::Op::*;
         let mut txn = Txn::default();
-        for step in &request.ops {
-            let write: &dyn Write = match step.op.as_ref().ok_or(Failure::Invalid)? {
-                Check(it) => it,
-                Mkdir(it) => it,
-                Create(it) => it,
-                Symlink(it) => it,
-                SetAttr(it) => it,
-                Delete(it) => it,
-                Rename(it) => it,
-                LeaseAcquire(it) => it,
-                LeaseRenew(it) => it,
-                LeaseRelease(it) => it,
-                QuotaSet(it) => it,
-            };
-            txn.push(write.op(&write.encoded()).ok_or(Failure::Invalid)?);
+        for (index, step) in request.ops.iter().enumerate() {
+            let fault = |why| format!("in step {index}: {why}");
+            let write: &dyn Write =
+                match step.op.as_ref().ok_or_else(|| fault("it names no operation"))? {
+                    Check(it) => it,
+                    Mkdir(it) => it,
+                    Create(it) => it,
+                    Symlink(it) => it,
+                    SetAttr(it) => it,
+                    Delete(it) => it,
+                    Rename(it) => it,
+                    LeaseAcquire(it) => it,
+                    LeaseRenew(it) => it,
+                    LeaseRelease(it) => it,
+                    QuotaSet(it) => it,
+                };
+            txn.push(write.op(&write.encoded()).map_err(fault)?);
         }
         // Without a step it has no volume, and a tenant would be told that it is denied.
-        if request.ops.is_empty() { Err(Failure::Invalid) } else { Ok(txn) }
+        if request.ops.is_empty() { Err("a transaction needs a step".into()) } else { Ok(txn) }
     }
 }
 
-impl From<TxnOutcome> for pb::TxnResponse {
-    fn from(outcome: TxnOutcome) -> pb::TxnResponse {
-        let result = |answer| match answer {
-            StepAnswer::Done => pb::TxnResult::default(),
-            StepAnswer::Made { id } => pb::TxnResult { id, version: id, token: 0 },
-            StepAnswer::Changed { version } => pb::TxnResult { version, ..Default::default() },
-            StepAnswer::Leased { token } => pb::TxnResult { token, ..Default::default() },
-        };
-        let failure = |&StepError { index, error }: &StepError| pb::TxnFailure {
-            index,
-            error: <&str>::from(error).into(),
-            message: error.to_string(),
-        };
-        let failure = outcome.as_ref().err().map(failure);
-        pb::TxnResponse { results: outcome.into_iter().flatten().map(result).collect(), failure }
-    }
+pub fn txn_response(txn: &Txn, outcome: TxnOutcome) -> pb::TxnResponse {
+    let result = |answer| match answer {
+        StepAnswer::Done => pb::TxnResult::default(),
+        StepAnswer::Made { id } => pb::TxnResult { id, version: id, token: 0 },
+        StepAnswer::Changed { version } => pb::TxnResult { version, ..Default::default() },
+        StepAnswer::Leased { token } => pb::TxnResult { token, ..Default::default() },
+    };
+    let failure = |&step: &StepError| pb::TxnFailure {
+        index: step.index,
+        error: <&str>::from(step.error).into(),
+        message: match step.error {
+            Error::Invalid => txn.op().explain_step(step),
+            error => error.to_string(),
+        },
+    };
+    let failure = outcome.as_ref().err().map(failure);
+    pb::TxnResponse { results: outcome.into_iter().flatten().map(result).collect(), failure }
 }

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod client;
 mod details;
+mod explanations;
 mod garbage;
 mod guards;
 mod imports;
