@@ -12,3 +12,6 @@ A window that is large enough for every stream would let one connection hold abo
 **Fix.** That of [far-gateway-fails-a-batch](far-gateway-fails-a-batch.md).
 
 **Test.** The fault case of this name.
+
+**The test was wrong in one way.** It opened its streams while the first were already sending, and failed once when the gateway refused one for memory, as the manual says it may.
+It now opens them all first, so the bursts are simultaneous. The old gateway broke the first connection in two runs of two.

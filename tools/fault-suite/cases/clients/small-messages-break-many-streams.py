@@ -1,5 +1,6 @@
 """As small-messages-break-a-shared-stream, but with 128 streams of 1,500 calls on one connection.
 
+All are opened before any sends, since a gateway may refuse a stream once calls hold half of its memory.
 The gateway must answer every call. With CONTROL=1 a message has 20 calls.
 """
 
@@ -31,8 +32,20 @@ func main() {
 	each, _ := strconv.Atoi(os.Args[2])
 	conn, _ := grpc.NewClient(os.Args[1], grpc.WithTransportCredentials(insecure.NewCredentials()))
 	results := make(chan string)
+	var opened []pb.Calls_ShareClient
 	for range streams {
-		go func() { results <- share(conn, each) }()
+		stream, err := pb.NewCallsClient(conn).Share(context.Background())
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		if err != nil {
+			fmt.Println(err)
+			return
+		}
+		opened = append(opened, stream)
+	}
+	for _, stream := range opened {
+		go func() { results <- share(stream, each) }()
 	}
 	for range streams {
 		if result := <-results; result != "" {
@@ -43,14 +56,7 @@ func main() {
 	fmt.Println("ok")
 }
 
-func share(conn *grpc.ClientConn, each int) string {
-	stream, err := pb.NewCallsClient(conn).Share(context.Background())
-	if err != nil {
-		return err.Error()
-	}
-	if _, err := stream.Recv(); err != nil {
-		return err.Error()
-	}
+func share(stream pb.Calls_ShareClient, each int) string {
 	request, _ := proto.Marshal(&pb.StatRequest{Path: "/v"})
 	go func() {
 		for id := uint64(0); id < calls; {
