@@ -11,6 +11,8 @@ import traceback
 CONTROL = os.environ.get("CONTROL") == "1"
 now = time.monotonic
 BEGAN = now()
+# For a line of the case: the share of its bound that was used, what was measured, and the bound.
+MARGINS: dict[int, tuple[float, float, float]] = {}
 
 
 class SetUpFailed(Exception):
@@ -37,6 +39,8 @@ def main(scenario):
         verdict, line = "error", repr(error)
     with open(os.environ["VERDICT"], "w") as file:
         file.write(f"{verdict} {' '.join(line.split())}")
+    with open(os.environ["VERDICT"] + ".margins", "w") as file:
+        file.writelines(f"{line} {measured} {bound}\n" for line, (_, measured, bound) in MARGINS.copy().items())
     os._exit(0)  # Threads that are still blocked must not keep the case alive.
 
 
@@ -55,17 +59,32 @@ def need_luck(holds, otherwise):
 
 def within(seconds, condition, pause=0.1):
     """Returns the condition's first true value, or None once the time is up."""
-    end = now() + seconds
+    began = asked = now()
     while not (value := condition()):
-        if now() > end:
+        if (asked := now()) > began + seconds:
             return None
         time.sleep(pause)
+    note_margin(asked - began, seconds)
     return value
 
 
 def wait_for(seconds, condition, otherwise, pause=0.1):
     """Waits for something that the set-up must achieve, and returns it."""
     return need(within(seconds, condition, pause), otherwise)
+
+
+def exceeds(measured: float, bound: float) -> bool:
+    """Compares a verdict's figure with its bound, and notes how near it came."""
+    note_margin(measured, bound)
+    return measured > bound
+
+
+def note_margin(measured: float, bound: float) -> None:
+    """Keeps the highest share of its bound that each line of the case has used."""
+    lines = (line for frame, line in traceback.walk_stack(sys._getframe()) if frame.f_globals.get("__name__") == "__main__")
+    line = next(lines, None)
+    if line and bound > 0:
+        MARGINS[line] = max(MARGINS.get(line, (0, 0, bound)), (measured / bound, measured, bound))
 
 
 def say(*words):

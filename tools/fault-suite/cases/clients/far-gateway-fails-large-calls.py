@@ -1,9 +1,10 @@
 """Through a gateway 400 ms away, a Python client makes calls that are too large for a shared stream.
 
-An import or an append of 240,000 bytes must take under two round trips more than a small one. With CONTROL=1 they are small.
+An import or an append of 240,000 bytes must take under two round trips more than a small one.
+With CONTROL=1 they are small.
 """
 
-from harness.case import CONTROL, main, now
+from harness.case import CONTROL, exceeds, main, now
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.languages import gridlog, namespace_pb2
 from harness.relay import distant
@@ -40,7 +41,7 @@ def scenario():
             append = lambda _, count: client.stream("s").append([bytes(4000)] * count)
             extra["an append"] = seconds(append, LARGE) - seconds(append, 1)
     line = ", and ".join(f"{what} took {it / ROUND_TRIP_S:.1f} round trips more" for what, it in extra.items())
-    return max(extra.values()) >= 2 * ROUND_TRIP_S, line
+    return exceeds(max(extra.values()), 2 * ROUND_TRIP_S), line
 
 
 main(scenario)
