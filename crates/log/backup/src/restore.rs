@@ -6,6 +6,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -24,6 +25,7 @@ use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
+use crate::archive::segment::{Packed, SEGMENT};
 use crate::lazy_sync::{LazyFs, Syncer};
 use crate::manifest::ShardCopy;
 use crate::place::Part;
@@ -50,6 +52,8 @@ pub struct Replayed {
     pub undecided: BTreeMap<Position, u32>,
     /// Whether some shards were not replayed, so that `undecided` may lack theirs.
     pub is_partial: bool,
+    /// What the state machine says of a restore of so old a state.
+    pub warnings: Vec<String>,
 }
 
 /// Says which format a part should have.
@@ -70,7 +74,9 @@ pub async fn verify(
     // A backup's journal is all of one layout, but its manifest does not say which.
     let journal: FormatOf = match manifest.is_of_release_0_1() {
         true => |_| release_0_1::JOURNAL,
-        false => format_2::format_of,
+        false => {
+            |bytes| if SEGMENT.is_kind_of(bytes) { SEGMENT } else { format_2::format_of(bytes) }
+        }
     };
     let snapshot: FormatOf = snapshot_format;
     let parts = manifest.shards.iter().flat_map(|shard| {
@@ -99,6 +105,10 @@ fn snapshot_format(bytes: &[u8]) -> Format {
 /// Names the first part that is missing or has the wrong size. It reads only those that a listing
 /// does not vouch for, which is all of them if the credentials may not list.
 pub(crate) async fn find_parts(place: &Place, manifest: &Manifest) -> Result<(), Error> {
+    // An archive's manifest was made from a listing, and its place may have millions of other objects.
+    if manifest.timeline().is_some() {
+        return Ok(());
+    }
     let sizes = place.sizes().await.unwrap_or_default();
     let parts = manifest.shards.iter().flat_map(ShardCopy::parts);
     let doubted = parts.filter(|part| sizes.get(&part.name) != Some(&part.bytes));
@@ -127,13 +137,19 @@ pub(crate) async fn write_checkpoints<S: StateMachine>(
         folders.into_iter().map(|(shard, folder)| (shard, syncer.adopt(folder))).collect(),
         scratch.folder("packs")?,
     );
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let (recipients, lanes) =
-        (recipients.on_threads(cores), MOST_LANES.min(LANES_PER_CORE * cores));
+    let (recipients, lanes) = (recipients.on_threads(cores()), lanes_for_cores());
     let replay = Replay { place, manifest, old: &manifest.config(), lanes, progress };
     let replayed = replay.onto::<S, _>(recipients, &scratch.folder("shard")?).await?;
     syncer.finish()?;
     Ok(replayed)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+pub(crate) fn lanes_for_cores() -> usize {
+    MOST_LANES.min(LANES_PER_CORE * cores())
 }
 
 /// Does all that a restore to `S` does with the backup, and keeps nothing. It holds one shard at a
@@ -210,29 +226,24 @@ impl Replay<'_> {
             snapshot
         };
         let (mut unfinished, mut undecided) = (Unfinished::default(), BTreeMap::new());
+        let taken = UNIX_EPOCH + Duration::from_millis(manifest.taken_ms);
+        let (age, mut warnings) = (taken.elapsed().unwrap_or_default(), Vec::new());
         let share = manifest.share(|id| recipients.wants(id));
         let is_partial = share.len() < manifest.shards.len();
         self.progress.inc_length(share.iter().map(|copy| copy.size_bytes()).sum());
         for copy in &share {
-            let files = scratch.folder(&copy.shard.to_string())?;
-            let source_shard = load::<S, F>(self, copy, files.clone()).await?;
-            let at = source_shard.global();
-            let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
-            check_whole(place, manifest, owners, copy.shard, at.slot())?;
+            let (at, snapshots) = self.shard::<S, F>(copy, scratch).await?;
             // The share was chosen by the manifest's placement, and this one is the log's.
             let is_in_share = |shard: &ShardId| share.iter().any(|copy| copy.shard == *shard);
-            if is_partial && !owners_of(owners, |id| recipients.wants(id)).iter().all(is_in_share) {
+            let owners = || owners_of(&at.placement().map, |id| recipients.wants(id));
+            if is_partial && !owners().iter().all(is_in_share) {
                 return Err(incoherent(place, "has another placement than its manifest".into()));
             }
-            let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
-            let snapshots =
-                source_shard.snapshots(owners).ok_or_else(lacking)?.map(&mut reconciled);
-            let snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
+            let snapshots = snapshots.into_iter().map(&mut reconciled);
+            let mut snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
+            let warn = |it: &mut Snapshot<S>| (S::PARTS.restoring.warnings)(it.machine_mut(), age);
+            warnings.extend(snapshots.iter_mut().flat_map(warn));
             undecided.extend(snapshots.iter().flat_map(Snapshot::undecided));
-            // Each partition is then freed by the thread that writes it.
-            drop(source_shard);
-            // The old shard's files go first, to make room for the staged ones.
-            files.list()?.iter().try_for_each(|name| files.remove(name))?;
             recipients.give(snapshots)?;
             global = global.into_iter().chain([at]).max_by_key(GlobalState::slot);
         }
@@ -249,7 +260,30 @@ impl Replay<'_> {
         let last_position = manifest.uneven.is_none().then(|| global.last_position());
         recipients.finish(global, manifest.slot)?;
         let disputed = repairs.map(Repairs::into_report).unwrap_or_default();
-        Ok(Replayed { disputed, last_position, undecided, is_partial })
+        Ok(Replayed { disputed, last_position, undecided, is_partial, warnings })
+    }
+
+    /// Replays one shard, and returns its global state and the partitions that it owns. Nothing else of it is
+    /// kept, so each partition is freed by the thread that drops it, and `scratch` has room for other files.
+    pub(crate) async fn shard<S: StateMachine, F: Fs>(
+        self,
+        copy: &ShardCopy,
+        scratch: &F,
+    ) -> Result<(GlobalState, Vec<Snapshot<S>>), Error> {
+        let (Replay { place, manifest, .. }, files) =
+            (self, scratch.folder(&copy.shard.to_string())?);
+        let source_shard = load::<S, F>(self, copy, files.clone()).await?;
+        let at = source_shard.global();
+        let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
+        check_whole(place, manifest, owners, copy.shard, at.slot())?;
+        if manifest.timeline().is_some() && at.epoch() != manifest.membership().epoch {
+            return Err(incoherent(place, format!("lacks the record of epoch {}", at.epoch())));
+        }
+        let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
+        let snapshots = source_shard.snapshots(owners).ok_or_else(lacking)?.collect();
+        drop(source_shard);
+        files.list()?.iter().try_for_each(|name| files.remove(name))?;
+        Ok((at, snapshots))
     }
 
     /// Replays an uneven backup beforehand to compare its shards, and once more if they disagree. Gives
@@ -333,21 +367,30 @@ async fn load<S: StateMachine, F: Fs>(
     let later = fetch(place, copy.journal.iter().skip(1));
     let mut parts = pin!(stream::iter(first.map(Ok)).chain(later).peekable());
     let (mut stretch, mut stretch_bytes) = (Vec::new(), 0);
+    let mut read_through = source_shard.global().slot();
     let is_other_version = old.machine.version() != S::VERSION;
     let mut check = ReplayCheck::new(copy, is_other_version && !manifest.is_any_state_accepted);
     while let Some((part, bytes)) = parts.try_next().await? {
-        let values = match upgrade {
-            Some(upgrade) => upgrade.journal(&bytes),
-            None => format_2::journal(&bytes),
+        let values = match (upgrade, manifest.timeline()) {
+            (Some(upgrade), _) => upgrade.journal(&bytes),
+            (_, Some(timeline)) if SEGMENT.is_kind_of(&bytes) => {
+                let segment = Packed::decode(&bytes, timeline, copy.shard);
+                segment.and_then(|it| it.values_between(read_through, manifest.slot))
+            }
+            _ => format_2::journal(&bytes),
         };
-        stretch.push(values.map_err(|bad| fault(place, part, bad))?);
-        stretch_bytes += part.bytes;
+        let values = values.map_err(|bad| fault(place, part, bad))?;
+        read_through = read_through.plus(values.len() as u64);
+        progress.inc(part.bytes);
+        // A segment is compressed, so its own size says little of the memory that it takes.
+        stretch_bytes += part.bytes.max(values.iter().map(|it| it.size_bytes() as u64).sum());
+        stretch.push(values);
         if stretch_bytes < REPLAYED_AT_ONCE_BYTES && parts.as_mut().peek().await.is_some() {
             continue;
         }
         check.on_slots(source_shard.global().slot(), stretch.iter().flatten());
         check.on_hashes(&source_shard.replay(std::mem::take(&mut stretch)))?;
-        progress.inc(std::mem::take(&mut stretch_bytes));
+        stretch_bytes = 0;
     }
     check.finish(|| source_shard.digest())?;
     if let Some(upgrade) = upgrade.filter(|_| !manifest.is_ttl_confirmed) {
@@ -388,7 +431,7 @@ fn incoherent(place: &Place, fault: String) -> Error {
     Error::Damaged { name: place.to_string(), fault }
 }
 
-fn fault(place: &Place, part: &Part, bad: BadFrame) -> Error {
+pub(crate) fn fault(place: &Place, part: &Part, bad: BadFrame) -> Error {
     let name = place.name_of(&part.name);
     match bad {
         BadFrame::UnknownVersion { found, known } => Error::UnknownVersion { name, found, known },

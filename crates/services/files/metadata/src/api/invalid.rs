@@ -109,6 +109,9 @@ impl Op<'_> {
     /// What is left for an operation that has no [`fault`](Self::fault).
     fn fault_in_tree(self) -> &'static str {
         match self.general() {
+            _ if self.needs_format_6() => {
+                "a floor needs `gridlog upgrade finish`, and a volume that no uneven restore has left in dispute"
+            }
             Op::Move { .. } | Op::Undelete { .. } => ONLY_IN_VOLUMES,
             Op::Update { fields, .. } if fields.size.is_none() && fields.data.is_none() => {
                 XATTR_RULES
