@@ -1,17 +1,18 @@
 //! The lines that come out.
 
 use gridlog_metadata::api::{
-    Answer, Attributes, DeadFile, DeadPage, Details, Entry, FullEntry, StepError,
+    Answer, Attributes, DeadFile, DeadPage, Details, Entry, FullEntry, Op, ScanPage, StepError,
 };
 use gridlog_protocol::ClientId;
 use serde_json::{Map, Value, json};
 
-use crate::errors::explain_step;
 use crate::json;
 
 pub fn of(answer: Answer) -> Value {
     let entry =
         |Entry { name, attributes }| join(json!({ "name": name }), of_attributes(attributes));
+    let full_entry =
+        |it: FullEntry| join(json!({ "name": it.name }), of_full(it.attributes, &it.details));
     let fields = match answer {
         Answer::Done => json!({}),
         // The repeat of a write that format 3 ran gets its first answer.
@@ -25,17 +26,17 @@ pub fn of(answer: Answer) -> Value {
         }
         Answer::FullStat(attributes, details) => of_full(attributes, &details),
         Answer::FullPage { entries, more } => {
-            let entry = |it: FullEntry| {
-                join(json!({ "name": it.name }), of_full(it.attributes, &it.details))
-            };
-            json!({ "entries": entries.into_iter().map(entry).collect::<Vec<_>>(), "more": more })
+            json!({ "entries": Vec::from_iter(entries.into_iter().map(full_entry)), "more": more })
+        }
+        Answer::Scanned(ScanPage { entries, next }) => {
+            json!({ "entries": Vec::from_iter(entries.into_iter().map(entry)), "next": next })
+        }
+        Answer::FullScanned(ScanPage { entries, next }) => {
+            json!({ "entries": Vec::from_iter(entries.into_iter().map(full_entry)), "next": next })
         }
         Answer::MadeAll { id, version, .. } => json!({ "id": id, "version": version }),
         Answer::Txn(Ok(steps)) => {
             json!({ "results": Vec::from_iter(steps.into_iter().map(|it| of(it.into()))) })
-        }
-        Answer::Txn(Err(failure @ StepError { index, error: why })) => {
-            return join(error(why.into(), &explain_step(failure)), json!({ "index": index }));
         }
         Answer::Trash(page) => json!(page),
         Answer::Dead(DeadPage { entries, receipt }) => json!({
@@ -48,6 +49,10 @@ pub fn of(answer: Answer) -> Value {
         layout => json!(layout),
     };
     join(json!({ "ok": true }), fields)
+}
+
+pub fn refused_step(txn: Op<'_>, step: StepError) -> Value {
+    join(error(step.error.into(), &txn.explain_step(step)), json!({ "index": step.index }))
 }
 
 pub fn session(client: ClientId) -> Value {
