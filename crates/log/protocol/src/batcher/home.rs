@@ -100,7 +100,8 @@ impl Home {
     /// The home, for as long as it keeps up with the rest of the `pool`. A doubt that proves groundless
     /// thus moves no work.
     pub fn if_usable(&self, pool: &Pool, cx: &Context) -> Option<NodeId> {
-        Some(self.replicas[0]).filter(|&home| pool.keeps_up(home, cx))
+        Some(self.replicas[0])
+            .filter(|&home| pool.keeps_up(home, cx) && pool.usually_keeps_up(home, cx))
     }
 
     /// The shard's other replicas. The first gets the copies of late reads.

@@ -456,6 +456,12 @@ impl Pool {
         keeps_up(self.delay(node, cx), self.best(cx).1, cx)
     }
 
+    /// The same by the means of the last few seconds. A peer that cannot be judged yet does.
+    pub fn usually_keeps_up(&self, node: NodeId, cx: &Context) -> bool {
+        let best = self.usual_delays(cx).map(|(_, delay)| delay).min();
+        self.usual_delay(node, cx).zip(best).is_none_or(|(usual, best)| keeps_up(usual, best, cx))
+    }
+
     /// Whether `node` is not far behind the best. For work that cannot simply go to another.
     pub fn is_fit(&self, node: NodeId, cx: &Context) -> bool {
         is_fit(self.delay(node, cx), self.best(cx).1, cx)
@@ -515,9 +521,11 @@ impl Pool {
         self.pick_preferring(&[], cx)
     }
 
-    /// The same, but only from this node's own zone for as long as any peer there keeps up.
+    /// The same, but this node's own zone breaks ties. A peer there that is usually much later than
+    /// the best has no advantage, however promptly it answered the last pings.
     pub fn pick_in_own_zone(&mut self, cx: &Context) -> NodeId {
-        let local = self.in_own_zone.clone();
+        let mut local = self.in_own_zone.clone();
+        local.retain(|&mut peer| self.usually_keeps_up(peer, cx));
         self.pick_preferring(&local, cx)
     }
 

@@ -97,3 +97,19 @@ fn pings_that_queue_behind_each_other_are_no_sign_of_congestion() {
         assert_eq!(cx.stretch() > 1.0, is_stretched);
     }
 }
+
+#[test]
+fn a_peer_in_the_own_zone_is_preferred_only_while_it_is_about_as_steady_as_the_others() {
+    for (stall_ms, expected_picks) in [(2, 99..100), (50, 0..2)] {
+        let mut cx = two_proxies();
+        let mut pool = Pool::new([NodeId(1), NodeId(2)], 1, &cx);
+        pool.in_own_zone.push(NodeId(1));
+        // The last two answers are prompt.
+        for late_ms in [stall_ms, 0, 0].repeat(20) {
+            pool.on_pong(NodeId(1), cx.now, Duration::from_millis(late_ms), &mut cx);
+            pool.on_pong(NodeId(2), cx.now, Duration::ZERO, &mut cx);
+        }
+        let picks = (0..99).filter(|_| pool.pick_in_own_zone(&cx) == NodeId(1)).count();
+        assert!(expected_picks.contains(&picks), "{picks} picks with stalls of {stall_ms} ms");
+    }
+}
