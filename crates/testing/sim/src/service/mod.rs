@@ -17,6 +17,7 @@ mod meter;
 mod oracles;
 mod processors;
 mod rough_network;
+mod stalls;
 mod starvation;
 mod traffic;
 mod trial;
@@ -38,6 +39,7 @@ pub use self::meter::{Resource, Summary};
 use self::oracles::Standard;
 use self::processors::Processors;
 use self::rough_network::RoughNetwork;
+pub use self::stalls::{simulate_severe_hosts, simulate_severe_leader, simulate_storm};
 pub use self::starvation::{
     Starvation, simulate_starvation, simulate_starved_leader, simulate_starved_leader_in_overload,
 };

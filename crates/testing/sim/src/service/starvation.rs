@@ -1,8 +1,9 @@
 //! A few hosts lose most of their processor time, and the clients on the others must not suffer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_protocol::{NodeId, Note, Role, Settings, ShardId};
+use gridlog_protocol::{Membership, NodeId, Note, Role, Settings, ShardId};
 use rand::rngs::SmallRng;
 
 use super::costs::{Costs, settings};
@@ -17,9 +18,9 @@ use crate::scenario::{Scenario, enrol, pick, unstaffed};
 use crate::world::{Run, World};
 
 const SLOWDOWN: f64 = 400.0;
-const SIDECARS: usize = 8;
+pub(super) const SIDECARS: usize = 8;
 const STARVED_SIDECARS: usize = 2;
-const FRONTENDS_EACH: usize = 2;
+pub(super) const FRONTENDS_EACH: usize = 2;
 /// The share of the capacity that is offered. Two replicas of three can carry it.
 const LOAD: f64 = 0.6;
 const OVERLOAD: f64 = 1.3;
@@ -40,9 +41,7 @@ pub fn simulate_starvation(seed: u64, trace: bool) -> Result<Run, Violation> {
     let choose = |trial: &mut Trial| {
         let mut victims = Vec::from([Role::Replica, Role::Acceptor].map(|role| trial.any(role)));
         victims.extend(trial.membership().with_role(Role::Sidecar).take(STARVED_SIDECARS));
-        let busy = trial.service().meter.busy.clone();
-        let proxies = trial.membership().with_role(Role::Proxy);
-        victims.extend(proxies.max_by_key(|&it| busy.get(&Resource::EventLoop(it))));
+        victims.extend(busiest_proxy(trial));
         victims
     };
     judge(choose, SECOND * 2, with_sidecars(seed, trace)?)
@@ -64,6 +63,12 @@ pub fn simulate_starved_leader_in_overload(seed: u64, trace: bool) -> Result<Run
     let has_handed_over = !trial.service().starved.contains_key(&leader);
     require!(Liveness, has_handed_over, "the leader stays, with {starvation:?}");
     Ok(trial.finish("starvation_judged"))
+}
+
+pub(super) fn busiest_proxy(trial: &mut Trial) -> Option<NodeId> {
+    let busy = trial.service().meter.busy.clone();
+    let proxies = trial.membership().with_role(Role::Proxy);
+    proxies.max_by_key(|&it| busy.get(&Resource::EventLoop(it)))
 }
 
 fn starve(
@@ -111,11 +116,27 @@ fn judge(
     Ok(trial.finish("starvation_judged"))
 }
 
-/// The frontends beside one sidecar have one rank.
 fn with_sidecars(seed: u64, is_tracing: bool) -> Result<Trial, Violation> {
+    set_up(seed, is_tracing, |_| {})
+}
+
+/// The same cluster in three zones, between which a message takes longer.
+pub(super) fn with_sidecars_in_zones(seed: u64, is_tracing: bool) -> Result<Trial, Violation> {
+    set_up(seed, is_tracing, |first| {
+        for (index, member) in first.nodes.values_mut().enumerate() {
+            member.zone = (index % 3).to_string();
+        }
+    })
+}
+
+/// The frontends beside one sidecar have one rank.
+fn set_up(seed: u64, is_tracing: bool, place: fn(&mut Membership)) -> Result<Trial, Violation> {
     let mut rng = rng_for(seed, 5);
-    let mut env = Env::new(draw(&mut rng), rng_for(seed, 6), false);
+    let mut scenario = draw(&mut rng);
+    place(Arc::make_mut(&mut scenario.first));
+    let mut env = Env::new(scenario, rng_for(seed, 6), false);
     let first = env.scenario.first.clone();
+    env.network.separate_zones(&first);
     env.service().spread_files = files_on_shards(&first.placement, first.shards().len()).into();
     let mut world = World::new(env);
     start(&mut world)?;
