@@ -149,7 +149,16 @@ impl Frontend {
         }
     }
 
+    fn stalled_until(&self, env: &mut Env) -> Option<Time> {
+        let thaw = *env.service().thaws.get(&self.driver.host?)?;
+        (env.now < thaw).then_some(thaw)
+    }
+
     fn poll(&mut self, env: &mut Env) -> Verdict {
+        if let Some(thaw) = self.stalled_until(env) {
+            self.driver.wake_by(thaw, env);
+            return Ok(());
+        }
         let mut ended = Vec::new();
         loop {
             let mut keep =
@@ -191,6 +200,7 @@ impl Actor for Frontend {
     fn on_submit(&mut self, env: &mut Env) -> Verdict {
         let skipped = self.skip_ticks(&env.service().offers[self.tenant].pace);
         env.agenda.add(env.now + TICK + TICK * skipped, Event::Submit(self.driver.index));
+        let is_stalled = self.stalled_until(env).is_some();
         let (now, service) = (env.now, env.service());
         let Offer { mix, ref pace, paused_until, replay } = service.offers[self.tenant];
         if std::mem::replace(&mut self.replay, replay) != replay {
@@ -204,7 +214,7 @@ impl Actor for Frontend {
             self.unfinished.extend(is_closed.then(|| (token, op.clone())));
             self.kept_back.push_back((token, op));
         }
-        if now < paused_until || self.kept_back.is_empty() {
+        if now < paused_until || is_stalled || self.kept_back.is_empty() {
             return Ok(());
         }
         for (token, op) in self.kept_back.drain(..) {

@@ -64,6 +64,8 @@ pub struct Service {
     pub processors: Option<Processors>,
     pub rough_network: Option<RoughNetwork>,
     pub starved: BTreeMap<NodeId, Starvation>,
+    /// The frontends beside each of these sidecars are stalled until then, as their host is.
+    thaws: BTreeMap<NodeId, Time>,
     offers: [Offer; TENANTS],
     /// The files of [`traffic::Mix::EveryShard`]. If there are any, the operator creates no others.
     spread_files: Arc<[String]>,

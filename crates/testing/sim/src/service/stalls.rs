@@ -138,6 +138,7 @@ fn blow(
         trial.world.run_until(*at)?;
         let thaw = *at + climate(node).stall(&mut trial.rng);
         trial.world.nodes.get_mut(node).expect("it has a machine").pause(thaw);
+        trial.service().thaws.insert(*node, thaw);
         *at = thaw + climate(node).gap(&mut trial.rng);
         if trial.now() < began + JUDGED {
             ballots = trial.world.total(Note::ElectionsWon) - before;
