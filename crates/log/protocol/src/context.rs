@@ -95,6 +95,8 @@ pub struct Context {
     pub(crate) answered_bytes: usize,
     /// A moving average.
     pub(crate) round_trip: Duration,
+    /// The [time to allow for stalls](crate::peers::Pool::stall_time) at the same peers.
+    pub(crate) stall_time: Duration,
     /// In a large cluster, a moving average of how late this node's timers fire.
     pub(crate) lateness: Duration,
     pub(crate) congestion: Congestion,
@@ -142,6 +144,7 @@ impl Context {
             claimed_change: None,
             answered_bytes: 0,
             round_trip: Duration::ZERO,
+            stall_time: Duration::ZERO,
             lateness: Duration::ZERO,
             congestion: Congestion::default(),
             marks: Marks::default(),
@@ -332,12 +335,13 @@ impl Context {
         Ticket(self.tickets)
     }
 
-    /// The configured patience, or more while even the quickest peers are slow to answer. Timeouts
-    /// that are shorter than the round trip find faults everywhere, and the remedies add load.
+    /// The configured patience, or more while even the quickest peers are slow or most keep stalling.
+    /// Timeouts that are shorter than that find faults everywhere, and the remedies add load.
     /// Housekeeping uses the configured value, or a slow moment would put it off for minutes.
     pub fn patience(&self) -> Duration {
         let configured = self.settings.patience;
         (self.round_trip * PATIENCE_IN_ROUND_TRIPS)
+            .max(self.stall_time)
             .max(self.lateness * PATIENCE_IN_LATENESSES)
             .max(configured / STRETCH_PER_PATIENCE * self.stretch() as u32)
             .clamp(configured, configured * MOST_STRETCH)

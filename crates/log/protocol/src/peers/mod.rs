@@ -14,6 +14,7 @@
 
 mod average;
 mod distance;
+mod stalls;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ use smallvec::SmallVec;
 
 use self::average::Average;
 pub use self::distance::Distance;
+use self::stalls::Stalls;
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::wire::message::Message;
 use crate::{Context, NodeId, Role, Time, timeouts};
@@ -87,6 +89,7 @@ struct Peer {
     has_answered: bool,
     /// Of all its samples.
     usual: Average,
+    stalls: Stalls,
     /// Its share accrues here at each of its turns, and a piece of work costs one.
     credit: f32,
 }
@@ -287,7 +290,9 @@ impl Pool {
         peer.usual.add(sample.min(timeouts::longest_counted_delay(cx)));
 
         let round_trip = cx.now.since(sent);
-        peer.round_trips = Some([round_trip, peer.round_trips.map_or(round_trip, |it| it[0])]);
+        let [last, before] = peer.round_trips.unwrap_or([round_trip; 2]);
+        peer.stalls.add(round_trip.saturating_sub(last.min(before)), cx);
+        peer.round_trips = Some([round_trip, last]);
         peer.is_remote = from != cx.me;
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
@@ -304,6 +309,7 @@ impl Pool {
         // One slow shard must not make a batcher patient with everything.
         if self.sets_patience && is_news {
             cx.observe_round_trip(self.round_trip());
+            cx.stall_time = self.stall_time(cx);
         }
     }
 
@@ -449,6 +455,15 @@ impl Pool {
             .filter_map(|peer| Some(peer.round_trips?[0]))
             .min()
             .unwrap_or_default()
+    }
+
+    /// The time to allow for [stalls] on a way through these peers. The median peer decides, since work
+    /// goes round a few that stall. It is zero on calm machines, however long their queues are.
+    pub fn stall_time(&self, cx: &Context) -> Duration {
+        let live = self.peers.iter().filter(|peer| !peer.is_down(cx));
+        let mut waits: SmallVec<[_; 8]> = live.map(|peer| peer.stalls.mean_wait()).collect();
+        let Some(last) = waits.len().checked_sub(1) else { return Duration::ZERO };
+        stalls::allowance(*waits.select_nth_unstable(last / 2).1, cx)
     }
 
     /// Whether `node` is about as quick as the best.
@@ -601,6 +616,7 @@ impl Peer {
             link_down: false,
             has_answered: false,
             usual: Average::default(),
+            stalls: Stalls::default(),
             credit: 0.0,
         }
     }

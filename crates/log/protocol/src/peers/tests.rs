@@ -113,3 +113,26 @@ fn a_peer_in_the_own_zone_is_preferred_only_while_it_is_about_as_steady_as_the_o
         assert!(expected_picks.contains(&picks), "{picks} picks with stalls of {stall_ms} ms");
     }
 }
+
+/// The stall time of a pool that is pinged for 2 s. Each peer's round trips repeat the given ones.
+fn stall_time_ms(round_trips_ms: [&[u64]; 3]) -> u128 {
+    let mut cx = two_proxies();
+    let mut pool = Pool::new(THREE, 1, &cx);
+    for turn in 0..20 {
+        cx.now = cx.now + Duration::from_millis(100);
+        for (peer, all) in THREE.into_iter().zip(round_trips_ms) {
+            let sent = cx.now.before(Duration::from_millis(all[turn % all.len()]));
+            pool.on_pong(peer, sent, Duration::from_secs(1), &mut cx);
+        }
+    }
+    pool.stall_time(&cx).as_millis()
+}
+
+#[test]
+fn the_stall_time_follows_the_median_peer_up_to_a_limit_and_disregards_distance_and_queues() {
+    let (calm, distant, stalling, frozen) = (&[1][..], &[90][..], &[1, 41][..], &[1, 900][..]);
+    assert_eq!(stall_time_ms([distant; 3]), 0);
+    assert_eq!(stall_time_ms([calm, calm, frozen]), 0);
+    assert!((140..160).contains(&stall_time_ms([calm, stalling, frozen])));
+    assert_eq!(stall_time_ms([frozen; 3]), 300);
+}
