@@ -1,4 +1,4 @@
-# slow-leader-shrinks-the-window (narrowed)
+# slow-leader-shrinks-the-window
 
 **How it showed.** At the peak on 94 machines, writes fell to between a tenth and a third for 2 s, while reads went on. A standby then took over. The leader's log was lost, so this cause is an inference.
 
@@ -15,7 +15,7 @@ Reads do not notice, since each slot that is granted is chosen promptly.
 | The same, after | 40/70 | 10/17 |
 | Two proxies of twelve that run for a fifth of the time, after | 13/18 | 10/13 |
 
-**What is left.** A slot still has at most a quarter of the largest window, so 20 grants a second probably cannot carry the peak. Larger slots were not tried.
+A slot has at most a quarter of the largest window, so few grants a second could not carry the peak. That limit [now rises with the wait for a grant](../stalling-hosts.md).
 
 **Test.** `a_proxy_keeps_up_behind_a_leader_that_is_slow_to_grant_slots` left 376 of 500 writes out of the log before.
 
@@ -27,5 +27,6 @@ At 60% of the capacity, 40 of 40 seeds of `gridlog-sim --service --starved --lea
 
 **Fix.** A leader also gives way if, without the disks' part, its delay is over twice the standby's plus 10 ms. That was already the rule of an idle large cluster. Four of the six seeds now pass.
 
-**What remains.** In seed 11 the leader is only 5 ms late on average, which is below that margin. In seed 13 it is 36 ms late, and we have not traced why it stays.
-`every_starved_leader_hands_over_in_an_overloaded_cluster` has both, and is expected to fail.
+In seed 11 the leader was only 5 ms late on average, which is below that margin. In seed 13 it was 36 ms late, and we did not trace why it stayed.
+
+**Second fix.** A leader now [judges its own stalls](../stalling-hosts.md#the-handover) apart from any queue. The seeds from 0 to 17 all pass, and `every_starved_leader_hands_over_in_an_overloaded_cluster` holds those two.

@@ -123,9 +123,8 @@ fn a_starved_leader_hands_over_though_the_log_has_a_long_queue() {
 }
 
 #[test]
-#[should_panic(expected = "slow-leader-shrinks-the-window")]
 fn every_starved_leader_hands_over_in_an_overloaded_cluster() {
     for seed in [13, 11] {
-        simulate_starved_leader_in_overload(seed, false).expect("slow-leader-shrinks-the-window");
+        simulate_starved_leader_in_overload(seed, false).expect("no promise is broken");
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Leader;
 use super::election::{Campaign, Outlook, Probe};
 use super::term::Term;
-use super::watch::Delays;
+use super::watch::{Delays, Handover};
 use crate::grid::Standing;
 use crate::roster::Roster;
 use crate::wire::message::{Found, LeaderReach, Message, Reach, Report, ToLeader, ToProxy};
@@ -120,14 +120,14 @@ impl Leader {
     }
 
     pub(super) fn on_ping(&mut self, standby: NodeId, delays: Delays, cx: &mut Context) {
-        let own = self.delays(cx);
-        self.watch.on_ping(standby, delays, own, self.disks, cx);
+        let (own, stalls) = (self.delays(cx), self.proxies.own_stalls());
+        let handover = self.watch.on_ping(standby, delays, own, (self.disks, stalls), cx);
         let may_hand_over = self.term.is_some() && !self.awaits_transit(cx);
-        if may_hand_over && self.watch.is_outdone_by(standby, cx) {
+        if may_hand_over && handover == Some(Handover::ForReach) {
             self.invite(standby, cx);
-        } else if may_hand_over && self.change.is_none() && self.watch.is_calmer(standby, cx) {
+        } else if may_hand_over && self.change.is_none() && handover == Some(Handover::ForSpeed) {
             cx.note(Note::HandoversForSpeed);
-            self.watch.remember_as_leader(own, cx);
+            self.watch.remember_as_leader(own, stalls, cx);
             self.invite(standby, cx);
         } else if self.is_in_office() && self.is_effective(cx) {
             cx.send(standby, Message::Leader(ToLeader::Pong));

@@ -15,6 +15,12 @@ use crate::{Context, NodeId, Role, Time};
 /// The leader gives way to a standby that is usually quicker by a quarter and by this much more, once
 /// that has lasted. An election stops the log for a few round trips, so it must be worth that.
 const CALMER_MARGIN: Duration = Duration::from_micros(500);
+/// It gives way far sooner if its stalls take this many times as much as the standby's, and a margin more.
+const FAR_CALMER: u32 = 4;
+/// A standby must be quicker for longer, by this many times the mean wait for its own stalls.
+const WAIT_IN_STALLS: u32 = 20;
+/// It must also be so for about as long as an election would wait for the acceptors' disks.
+const WAIT_IN_SYNCS: u32 = 4;
 /// Leader nodes whose delays are within this are in the first class of speed. It does not follow
 /// `patience_ms`, which may differ between nodes, since all of them must draw the same classes.
 const QUICKEST_CLASS: Duration = Duration::from_millis(10);
@@ -55,6 +61,16 @@ impl Delays {
         limits.take_while(|&limit| limit < self.now.min(DOWN)).count()
     }
 
+    /// About how much of its usual delay is due to stalls.
+    fn stalls(self) -> Duration {
+        self.usual.unwrap_or_default().saturating_sub(self.now)
+    }
+
+    /// Whether the `other` could lead as well as this node, only more slowly.
+    fn is_only_quicker_than(self, other: Delays) -> bool {
+        other.now < OUT_OF_REACH && other.essentials() >= self.essentials()
+    }
+
     /// For how long it must outdo the `other` before it leads. Replicas report seldom, so an edge in
     /// their reports alone may only mean that the other's are still to come.
     fn wait_to_replace(self, other: Delays, cx: &Context) -> Duration {
@@ -75,17 +91,32 @@ pub(super) struct Watch {
     standbys: BTreeMap<NodeId, Standby>,
     /// The path by which each standby's ping was last [relayed](super::relay), and when.
     paths: BTreeMap<NodeId, (Vec<NodeId>, Time)>,
-    /// Its usual delay when it last gave way for that, and until when that counts.
-    as_leader: (Duration, Time),
+    as_leader: AsLeader,
+}
+
+/// What a node remembers of the last time that it offered to give way for speed.
+#[derive(Default)]
+struct AsLeader {
+    usual_delay: Duration,
+    /// All of this counts only until then.
+    until: Time,
+    /// Whether another node has led since.
+    was_replaced: bool,
+}
+
+/// Why a leader should give way to a standby.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Handover {
+    /// It lacks a quorum, the requests, a shard or the means to trim, and the standby does not.
+    ForReach,
+    ForSpeed,
 }
 
 struct Standby {
     heard: Time,
     delays: Delays,
-    /// Since when it has been much quicker than this node.
-    quicker_since: Option<Time>,
-    /// How long that must last.
-    wait: Duration,
+    /// Since when it has [outdone](Delays::outdoes) this node, or has stalled far less.
+    better_since: Option<Time>,
     /// Since when its usual delay has been clearly below this node's.
     calmer_since: Option<Time>,
 }
@@ -111,6 +142,7 @@ impl Watch {
 
     pub fn on_pong(&mut self, from: NodeId, cx: &Context) {
         self.leader = Some((from, cx.now));
+        self.as_leader.was_replaced = true;
         self.stand_at = cx.now + standby_wait(from, rank(cx), cx);
     }
 
@@ -142,7 +174,7 @@ impl Watch {
 
     pub fn ping(&self, own: Delays, cx: &mut Context) {
         let (me, membership) = (cx.me, cx.membership.clone());
-        let remembered = (cx.now < self.as_leader.1).then_some(self.as_leader.0);
+        let remembered = (cx.now < self.as_leader.until).then_some(self.as_leader.usual_delay);
         let usual = own.usual.map(|usual| usual.max(remembered.unwrap_or_default()));
         for other in membership.with_role(Role::Leader).filter(|&node| node != me) {
             cx.send(
@@ -152,40 +184,60 @@ impl Watch {
         }
     }
 
-    /// Both nodes' usual delays include the `backlog` at the acceptors' disks.
+    /// Takes a standby's ping, and says whether this node has been the worse one for long enough that
+    /// it should give way. Both nodes' usual delays include the `backlog` at the acceptors' disks.
+    /// This node's own `stalls` show in a fraction of the time that its usual delay takes to rise.
     pub fn on_ping(
         &mut self,
         from: NodeId,
         its: Delays,
         own: Delays,
-        backlog: Duration,
+        (backlog, stalls): (Duration, Duration),
         cx: &Context,
-    ) {
+    ) -> Option<Handover> {
+        let is_comparable = cx.membership.spans_hosts([from, cx.me]) && its.merit() >= own.merit();
+        let usual = its.usual.zip(own.usual).filter(|_| is_comparable);
+        let is_calmer = usual.is_some_and(|(its, own)| own > calmer_limit(its, backlog, cx));
+        let is_far_calmer = usual.is_some()
+            && stalls > its.stalls() * FAR_CALMER + timeouts::stalling_leader_margin(cx);
+        let outdoes = its.outdoes(own, cx);
+        let is_better = outdoes || is_far_calmer;
+
         let earlier = self.standbys.get(&from);
-        let is_quicker = its.outdoes(own, cx);
-        let is_calmer = its.usual.zip(own.usual).is_some_and(|(its, own)| {
-            own > calmer_limit(its, backlog, cx) && cx.membership.spans_hosts([from, cx.me])
-        }) && its.merit() >= own.merit();
         let since = |holds: bool, before: Option<Time>| holds.then(|| before.unwrap_or(cx.now));
-        let standby = Standby {
-            heard: cx.now,
-            delays: its,
-            quicker_since: since(is_quicker, earlier.and_then(|it| it.quicker_since)),
-            wait: its.wait_to_replace(own, cx),
-            calmer_since: since(is_calmer, earlier.and_then(|it| it.calmer_since)),
-        };
+        let better_since = since(is_better, earlier.and_then(|it| it.better_since));
+        let calmer_since = since(is_calmer, earlier.and_then(|it| it.calmer_since));
+        let standby = Standby { heard: cx.now, delays: its, better_since, calmer_since };
         self.standbys.insert(from, standby);
+
+        let has_lasted =
+            |since: Option<Time>, wait| since.is_some_and(|it| cx.now.since(it) > wait);
+        if outdoes && !its.is_only_quicker_than(own) {
+            return has_lasted(better_since, its.wait_to_replace(own, cx))
+                .then_some(Handover::ForReach);
+        }
+        // Where even the standby is often late, either of the two is the quicker one by chance for longer.
+        let for_better = timeouts::quicker_standby_wait(cx)
+            + its.stalls() * WAIT_IN_STALLS
+            + backlog * WAIT_IN_SYNCS;
+        let least = timeouts::second_lap_wait(cx) * self.has_come_full_circle(cx).into();
+        let is_due = has_lasted(better_since, for_better.max(least))
+            || has_lasted(calmer_since, timeouts::calmer_standby_wait(cx).max(least));
+        is_due.then_some(Handover::ForSpeed)
     }
 
-    /// Whether `standby` has stalled less than this node for long enough that it should lead.
-    pub fn is_calmer(&self, standby: NodeId, cx: &Context) -> bool {
-        let since = self.standbys.get(&standby).and_then(|standby| standby.calmer_since);
-        since.is_some_and(|since| cx.now.since(since) > timeouts::calmer_standby_wait(cx))
+    /// Whether the lead has come back to this node soon after it gave way for speed. Then leading is
+    /// probably what makes a node slow, and another lap would help nobody.
+    fn has_come_full_circle(&self, cx: &Context) -> bool {
+        self.as_leader.was_replaced && cx.now < self.as_leader.until
     }
 
-    pub fn remember_as_leader(&mut self, own: Delays, cx: &Context) {
-        let until = cx.now + timeouts::slow_leader_memory(cx);
-        self.as_leader = (own.usual.unwrap_or_default(), until);
+    pub fn remember_as_leader(&mut self, own: Delays, stalls: Duration, cx: &Context) {
+        self.as_leader = AsLeader {
+            usual_delay: own.usual.unwrap_or_default().max(stalls),
+            until: cx.now + timeouts::slow_leader_memory(cx),
+            was_replaced: self.has_come_full_circle(cx),
+        };
     }
 
     pub fn on_path(&mut self, standby: NodeId, path: Vec<NodeId>, cx: &Context) {
@@ -204,7 +256,7 @@ impl Watch {
             cx.relay(Relay { behind: Vec::new(), ahead, message: ToLeader::TakeOver });
         }
         for standby in self.standbys.values_mut() {
-            (standby.quicker_since, standby.calmer_since) = (None, None);
+            (standby.better_since, standby.calmer_since) = (None, None);
         }
     }
 
@@ -215,13 +267,6 @@ impl Watch {
         let mut up: Vec<_> = self.standbys.iter().filter(|(_, standby)| is_up(standby)).collect();
         up.sort_by_key(|(_, standby)| standby.delays.now);
         up.into_iter().map(|(&node, _)| node).collect()
-    }
-
-    /// Whether this node has been the slow one for long enough that `standby` should lead.
-    pub fn is_outdone_by(&self, standby: NodeId, cx: &Context) -> bool {
-        self.standbys.get(&standby).is_some_and(|standby| {
-            standby.quicker_since.is_some_and(|since| cx.now.since(since) > standby.wait)
-        })
     }
 }
 

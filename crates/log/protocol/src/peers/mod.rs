@@ -68,6 +68,8 @@ pub struct Pool {
     in_own_zone: SmallVec<[NodeId; 2]>,
     /// How long after their time this node's own pings go out.
     own_lateness: Average,
+    /// The same over a far shorter time.
+    own_stalls: Stalls,
 }
 
 struct Peer {
@@ -120,6 +122,7 @@ impl Pool {
             in_own_zone: ids.filter(|&id| zone(id).is_some() && zone(id) == zone(cx.me)).collect(),
             spans_hosts: cx.membership.spans_hosts(peers.iter().map(|peer| peer.id)),
             own_lateness: Average::default(),
+            own_stalls: Stalls::default(),
             peers,
             period: ping_steps(links),
             least_period: Duration::ZERO,
@@ -188,8 +191,9 @@ impl Pool {
             false => idle_period(self.period, cx),
         };
         if cx.now >= self.next_ping {
-            self.own_lateness
-                .add(cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx)));
+            let late = cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx));
+            self.own_lateness.add(late);
+            self.own_stalls.add(late, cx);
         }
         if doubtful && !cx.is_crowded() {
             self.next_ping = cx.now;
@@ -464,6 +468,11 @@ impl Pool {
         let mut waits: SmallVec<[_; 8]> = live.map(|peer| peer.stalls.mean_wait()).collect();
         let Some(last) = waits.len().checked_sub(1) else { return Duration::ZERO };
         stalls::allowance(*waits.select_nth_unstable(last / 2).1, cx)
+    }
+
+    /// How long this node's own stalls have lately made it wait, on average.
+    pub(crate) fn own_stalls(&self) -> Duration {
+        self.own_stalls.mean_wait()
     }
 
     /// Whether `node` is about as quick as the best.

@@ -136,6 +136,17 @@ pub(crate) fn slow_leader_memory(cx: &Context) -> Duration {
     cx.settings.patience * 600
 }
 
+/// Meanwhile, if the lead has come back to that node, a standby must be better for this long.
+pub(crate) fn second_lap_wait(cx: &Context) -> Duration {
+    slow_leader_memory(cx) / 4
+}
+
+/// A leader whose stalls make it wait less than this on average is in no hurry to give way. One stall
+/// alone, however long, stays below it.
+pub(crate) fn stalling_leader_margin(cx: &Context) -> Duration {
+    cx.settings.patience / 20
+}
+
 /// How long a message from a later epoch keeps a node out of the elections of its own.
 pub(crate) fn abstention(cx: &Context) -> Duration {
     cx.settings.patience * 10

@@ -269,6 +269,50 @@ fn a_leader_that_is_usually_late_gives_way_and_does_not_soon_take_over_again() {
     assert!(c.leads("l2"));
 }
 
+#[test]
+fn the_lead_goes_round_only_once_if_every_node_is_late_while_it_leads() {
+    let mut c = Cluster::new(Shape { leaders: 3, ..MAJORITY });
+    let before = c.acceptor("a1").promised.round;
+    for _ in 0..240 {
+        c.end_delays();
+        for leader in ["l1", "l2", "l3"] {
+            if c.leads(leader) {
+                c.delay(&format!("p > {leader} ProxyPong"), 40);
+            }
+        }
+        c.run_ms(50);
+    }
+    let ballots = c.acceptor("a1").promised.round - before;
+    assert!((1..=3).contains(&ballots), "there were {ballots} ballots in 12 s");
+}
+
+/// Stops `name` for so long, and then lets it have what it was sent meanwhile.
+fn stall(c: &mut Cluster, name: &str, ms: u64) {
+    c.forget_sent();
+    let (paused, inbox) = (std::mem::take(c.node(name)), format!("* > {name}"));
+    c.hold(&inbox);
+    c.run_ms(ms);
+    *c.node(name) = paused;
+    c.heal();
+    if !c.sent(&inbox).is_empty() {
+        c.release(&inbox);
+    }
+}
+
+#[test]
+fn a_leader_that_keeps_stalling_gives_way_within_a_second_but_not_for_one_stall() {
+    let mut c = Cluster::new(MAJORITY);
+    c.run_ms(2000);
+    stall(&mut c, "l1", 80);
+    c.run_ms(4000);
+    assert!(c.leads("l1"));
+    for _ in 0..12 {
+        stall(&mut c, "l1", 45);
+        c.run_ms(35);
+    }
+    assert!(c.leads("l2"));
+}
+
 /// A standby's delays are those of its links, which do not show that it could win an election.
 #[test]
 fn a_leader_does_not_give_way_to_a_calmer_standby_that_cannot_be_elected() {

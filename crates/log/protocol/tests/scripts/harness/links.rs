@@ -28,6 +28,10 @@ impl Cluster {
         self.delays.push((pattern.into(), Duration::from_millis(ms)));
     }
 
+    pub fn end_delays(&mut self) {
+        self.delays.clear();
+    }
+
     /// These messages share one link of this speed.
     pub fn narrow(&mut self, pattern: &str, bytes_per_ms: usize) {
         let (pattern, bytes_per_ms) = (pattern.into(), Some(bytes_per_ms));
