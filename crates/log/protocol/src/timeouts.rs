@@ -242,11 +242,6 @@ pub fn slow_catch_up(transfers: u32, cx: &Context) -> Duration {
     cx.settings.patience * (50 << transfers.min(16))
 }
 
-/// How often a proxy leader tries the short path on a column where it has failed.
-pub(crate) fn short_path_trial_period(cx: &Context) -> Duration {
-    cx.patience()
-}
-
 /// The queue that a resource aims for while it is overloaded and tenants share it.
 pub(crate) fn queue_target(cx: &Context) -> Duration {
     cx.patience() / 20

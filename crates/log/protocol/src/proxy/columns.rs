@@ -7,8 +7,7 @@ use smallvec::SmallVec;
 
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::peers::{self, DOWN, Pool};
-use crate::timeouts::{self, short_path_trial_period};
-use crate::{Context, NodeId, Time};
+use crate::{Context, NodeId, timeouts};
 
 pub(super) struct Columns {
     pub pool: Pool,
@@ -23,16 +22,16 @@ pub(super) struct Columns {
     rounds: [Duration; 2],
     /// How often a new round's timeout is doubled, because rounds have been timing out.
     doublings: u32,
-    /// For each column on which the short path has failed, when to try it again.
-    next_trials: Vec<Option<Time>>,
+    /// For each column.
+    paths: Vec<Path>,
 }
 
-/// How a payload first goes to a column.
+/// How a payload that goes ahead reaches its column.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Path {
     Short,
-    Relayed,
-    /// Both at once. That shows whether the short path works again, and delays nobody if it does not.
+    /// It is also relayed at once, since the short path failed for the last one. It is never relayed
+    /// instead, for the log would then wait for every stall of this proxy.
     Both,
 }
 
@@ -46,7 +45,7 @@ impl Columns {
             voting_bytes: vec![0; cx.membership.grid.columns.len()],
             rounds: Default::default(),
             doublings: 0,
-            next_trials: vec![None; cx.membership.grid.columns.len()],
+            paths: vec![Path::Short; cx.membership.grid.columns.len()],
         }
     }
 
@@ -66,20 +65,13 @@ impl Columns {
         self.doublings
     }
 
-    pub fn path_to(&mut self, column: usize, cx: &Context) -> Path {
-        match &mut self.next_trials[column] {
-            None => Path::Short,
-            Some(trial) if cx.now < *trial => Path::Relayed,
-            Some(trial) => {
-                *trial = cx.now + short_path_trial_period(cx);
-                Path::Both
-            }
-        }
+    pub fn path_to(&self, column: usize) -> Path {
+        self.paths[column]
     }
 
-    /// Records whether a payload that went ahead to `column` was chosen without being relayed.
-    pub fn on_short_path(&mut self, column: usize, has_worked: bool, cx: &Context) {
-        self.next_trials[column] = (!has_worked).then_some(cx.now + short_path_trial_period(cx));
+    /// Records whether a payload that went ahead to `column` was chosen without the help of a relay.
+    pub fn on_short_path(&mut self, column: usize, has_worked: bool) {
+        self.paths[column] = if has_worked { Path::Short } else { Path::Both };
     }
 
     /// About how long the next round will take. Pings overtake payloads, so they cannot show that

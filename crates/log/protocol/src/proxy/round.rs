@@ -70,7 +70,7 @@ impl Round {
     ) {
         (self.column, self.attempts) = (Some(column), 1);
         columns.retries.on_first_attempt(self.vote.value.size_bytes());
-        self.ahead = (path != Path::Relayed).then_some(column);
+        self.ahead = Some(column);
         self.is_relayed = path != Path::Short;
         self.wait = self.timeout(columns, cx);
         self.resend = cx.now + self.wait;
@@ -101,7 +101,7 @@ impl Round {
     /// The value has been chosen. Later rounds learn from how that went.
     pub fn teach(&self, columns: &mut Columns, cx: &Context) {
         if let Some(column) = self.ahead {
-            columns.on_short_path(column, !self.has_needed_relay, cx);
+            columns.on_short_path(column, !self.has_needed_relay);
         }
         match self.attempts {
             1 => columns.on_chosen_at_once(self.age(cx.now)),

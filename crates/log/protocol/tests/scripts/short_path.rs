@@ -136,6 +136,33 @@ fn a_proxy_that_had_to_try_again_tells_the_replicas_itself() {
 }
 
 #[test]
+fn a_payload_still_goes_ahead_after_a_late_slot() {
+    let mut c = start(ONE_PROXY);
+    c.lose("l > a Assign");
+    c.commit("late");
+    c.heal();
+    c.lose("p > a Accept");
+    c.forget_sent();
+    c.commit("next");
+    assert_eq!([c.sent("p1 > a1 Payload").len(), c.sent("a1 > r1 Voted").len()], [1, 1]);
+    assert_eq!(c.count("l1", Note::ElectionsWon), 1);
+}
+
+#[test]
+fn a_leader_that_was_stalled_assigns_the_payload_that_went_ahead_and_only_once() {
+    let mut c = start(ONE_PROXY);
+    c.after_tick();
+    c.hold("p > l Ask");
+    c.write("x");
+    c.run_ms(80);
+    assert_eq!(c.sent("p1 > l1 Ask").len(), 2);
+    c.heal();
+    c.release("p > l Ask");
+    assert_eq!((c.sent("l1 > p1 Grant").len(), c.sent("a1 > r1 Voted").len()), (1, 1));
+    assert_eq!(c.writes("r1"), ["x"]);
+}
+
+#[test]
 fn a_vote_is_announced_only_once_it_is_synced_and_under_the_watermark() {
     let mut c = start(SHORT);
     ["a2", "a3"].into_iter().for_each(|name| c.node(name).disk_stalled = true);
