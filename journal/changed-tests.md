@@ -97,3 +97,8 @@ One more review read the first four rows above and that last change, and compare
 | `ff73aacb`, the set-up of two salvages | As strict. No assertion has changed, and neither test is about a write in flight | It narrows the race, and does not end it. A salvage also counts a vote as a write, and replicas repeat votes with no batcher. The set-up now waits a second time, which leaves only a vote that is in flight through both waits |
 
 That review also did the last three rows of the table before this one. Nobody else has read its changes.
+
+## The leader counts late votes
+
+`a_write_is_answered_though_its_proxy_dies_as_soon_as_it_has_asked` waits for a second ballot, which the leader [no longer needs](stalling-hosts.md#votes-to-the-leader).
+It now loses the acceptors' reports too, so that it still covers the recovery of such a slot. Its assertions are the same.

@@ -144,6 +144,12 @@ pub(crate) fn rendezvous_lifetime(cx: &Context) -> Duration {
     cx.patience() * 10
 }
 
+/// An acceptor tells the leader of a vote that it has not seen committed for this long. The leader's next
+/// enrolment has then had time to say so, and the leader has not yet taken the slot for a hole.
+pub(crate) fn late_commit(cx: &Context) -> Duration {
+    request_resend(cx) + cx.patience() / 10
+}
+
 /// How long a replica waits for a missing slot before it fetches it. Slots come from several proxies,
 /// so a short gap is no sign of trouble.
 pub(crate) fn gap_grace(cx: &Context) -> Duration {

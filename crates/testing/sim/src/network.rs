@@ -59,7 +59,7 @@ pub enum Topic {
     Checkpointed,
     Payload,
     Assign,
-    /// Votes that go straight to replicas.
+    /// Votes that go straight to replicas, or to the leader.
     Announcement,
 }
 
@@ -84,7 +84,9 @@ impl Topic {
             Message::Acceptor(ToAcceptor::Payload { .. })
             | Message::Replica(ToReplica::Payload { .. }) => Topic::Payload,
             Message::Acceptor(ToAcceptor::Assign { .. }) => Topic::Assign,
-            Message::Replica(ToReplica::Voted { .. }) => Topic::Announcement,
+            Message::Replica(ToReplica::Voted { .. }) | Message::Leader(ToLeader::Voted(_)) => {
+                Topic::Announcement
+            }
             Message::FanOut(FanOut::Forward { news, .. }) => {
                 return Topic::of(&Message::Replica(news.for_shards(|_| false)));
             }

@@ -22,6 +22,7 @@ mod space;
 mod stopping;
 mod vouching;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use self::catch_up::{CatchUp, Goal, Outcome};
@@ -43,7 +44,7 @@ use crate::peers::DOWN;
 use crate::rendezvous::Rendezvous;
 use crate::roster::Roster;
 use crate::timeouts::{self, DISK_FULL_REPORT};
-use crate::wire::assignment::PayloadId;
+use crate::wire::assignment::{Assignment, PayloadId};
 use crate::wire::message::{
     Found, Listing, Message, Progress, Report, ToAcceptor, ToBatcher, ToLeader, ToProxy, Vouch,
 };
@@ -97,6 +98,8 @@ pub(crate) struct Acceptor {
     early: Rendezvous,
     late: LateProposals,
     announcements: Pace,
+    /// The votes that it has announced and the leader may not know of, with the time of each announcement.
+    uncommitted: VecDeque<(Time, Assignment)>,
 }
 
 impl Acceptor {
@@ -129,6 +132,7 @@ impl Acceptor {
             late: LateProposals::default(),
             stopping: Stopping::default(),
             announcements: Pace::default(),
+            uncommitted: VecDeque::new(),
         };
         match word {
             Some(word) => acceptor.resume(word, cx),
@@ -177,6 +181,7 @@ impl Acceptor {
                 self.on_prepare(from, ballot, (incarnation, promised), &roster, cx);
             }
             ToAcceptor::Enrol { ballot, roster, committed, voters } => {
+                self.uncommitted.retain(|(_, vote)| vote.slot > committed);
                 self.on_enrol(from, ballot, &roster, committed, voters, cx);
             }
             ToAcceptor::Believe { ballot, incarnation } if incarnation == cx.incarnation => {
@@ -542,6 +547,7 @@ impl Acceptor {
         }
         self.ledger.flush(cx);
         self.announce_votes(cx);
+        self.report_uncommitted_votes(cx);
         self.early.poll(cx);
         self.poll_stop(cx);
     }

@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use super::Acceptor;
-use crate::Context;
 use crate::wire::assignment::{Assignment, PayloadId};
-use crate::wire::message::{Message, ToProxy, ToReplica};
+use crate::wire::message::{Message, ToLeader, ToProxy, ToReplica};
 use crate::wire::value::Batch;
 use crate::wire::vote::Vote;
+use crate::{Context, LogFormat, timeouts};
 
 /// For payloads that wait for their slots. A proxy has one of them, unless its asks go unanswered.
 const MAX_WAITING_BYTES: usize = 16 << 20;
@@ -48,8 +48,25 @@ impl Acceptor {
             return;
         }
         let votes = self.ledger.take_announcements();
+        if cx.membership.format >= LogFormat::V6 {
+            self.uncommitted.extend(votes.iter().map(|&vote| (cx.now, vote)));
+        }
         let committed = self.ledger.progress().committed;
         let messages = cx.tell_replicas(&ToReplica::Voted { votes, committed });
         self.announcements.spend(messages, Duration::ZERO, cx);
+    }
+
+    /// Tells the leader of the announced votes once one of them is late to be committed. The leader
+    /// otherwise hears of a choice only from the proxy, and would take a new ballot if that has stalled.
+    /// While slots are committed promptly this sends nothing, so the leader stays thin.
+    pub(super) fn report_uncommitted_votes(&mut self, cx: &mut Context) {
+        let (committed, ballot) = (self.ledger.progress().committed, self.ledger.promised());
+        let is_open = |vote: &Assignment| vote.slot > committed && vote.ballot() == ballot;
+        while self.uncommitted.pop_front_if(|(_, vote)| !is_open(vote)).is_some() {}
+        let Some(&(announced, _)) = self.uncommitted.front() else { return };
+        if cx.due(announced + timeouts::late_commit(cx)) {
+            let votes = self.uncommitted.drain(..).map(|(_, vote)| vote).filter(is_open).collect();
+            cx.send(ballot.leader, Message::Leader(ToLeader::Voted(votes)));
+        }
     }
 }

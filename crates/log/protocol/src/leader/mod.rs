@@ -41,6 +41,7 @@ use crate::acceptor::FULL_DISK_DELAY;
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::peers::{DOWN, Pool};
+use crate::wire::assignment::Assignment;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use crate::wire::status::{LeaderStatus, Status};
@@ -142,6 +143,7 @@ impl Leader {
         match message {
             ToLeader::Ask { ticket, column } => self.on_ask(from, Ask { ticket, column }),
             ToLeader::Chosen { ballot, slot } => self.on_chosen(ballot, slot, cx),
+            ToLeader::Voted(votes) => votes.iter().for_each(|vote| self.on_voted(from, vote, cx)),
             ToLeader::AlreadyCommitted { ballot, slot } => {
                 self.on_already_committed(ballot, slot, cx)
             }
@@ -224,6 +226,13 @@ impl Leader {
         // A second slot for the same ticket would be refused, and so become a hole.
         if self.asks.get(&proxy).is_none_or(|&(last, _)| last.ticket != ask.ticket) {
             self.asks.insert(proxy, (ask, true));
+        }
+    }
+
+    /// Counts the vote as the slot's proxy does, in case that has stalled.
+    fn on_voted(&mut self, acceptor: NodeId, vote: &Assignment, cx: &mut Context) {
+        if self.term.as_mut().is_some_and(|term| term.count(acceptor, vote, cx)) {
+            self.on_chosen(vote.ballot(), vote.slot, cx);
         }
     }
 

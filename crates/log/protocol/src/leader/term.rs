@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::election::{Campaign, Roll};
+use crate::learner::Tally;
 use crate::survey::Sighting;
 use crate::wire::assignment::{Assignment, PayloadId};
 use crate::wire::message::{Message, Progress, ToAcceptor, ToProxy};
@@ -45,6 +46,8 @@ pub(super) struct Term {
     /// The voters that the last enrolment listed, unless it was too early to know of any.
     announced: Option<Vec<NodeId>>,
     in_flight: BTreeMap<Slot, Given>,
+    /// The votes that acceptors have reported for those slots.
+    tally: Tally,
     /// The membership in the last slot, if that ends the epoch.
     ending: Option<Arc<Membership>>,
 }
@@ -67,6 +70,8 @@ pub(super) struct Ask {
 pub(super) struct Given {
     pub proxy: NodeId,
     pub at: Time,
+    /// Only a slot that was granted for an ask has one.
+    assignment: Option<Assignment>,
     /// When word last came that the proxy has it in hand, or may have by now.
     pub confirmed: Time,
     /// When the proxy last said that the value was still crossing a slow link.
@@ -122,6 +127,7 @@ impl Term {
             began,
             next_enrolment: began,
             in_flight,
+            tally: Tally::default(),
             ending,
         }
     }
@@ -220,6 +226,14 @@ impl Term {
                 given.in_transit = Some(now);
             }
         }
+    }
+
+    /// Counts a vote of the short path, and says whether its slot is now known to be chosen. Only a vote
+    /// for the very assignment that this term has made counts.
+    pub fn count(&mut self, acceptor: NodeId, vote: &Assignment, cx: &Context) -> bool {
+        self.tally.forget_through(self.committed(), None);
+        self.in_flight.get(&vote.slot).is_some_and(|given| given.assignment == Some(*vote))
+            && self.tally.count(acceptor, vote, cx)
     }
 
     /// Returns the next membership, if that is what was chosen.
@@ -332,7 +346,13 @@ impl Term {
     }
 
     fn give(&mut self, slot: Slot, proxy: NodeId, order: ToProxy, cx: &mut Context) {
-        let given = Given { proxy, at: cx.now, confirmed: cx.now, in_transit: None };
+        let assignment = match order {
+            ToProxy::Grant { ticket, stamp, .. } => {
+                Some(Assignment { payload: PayloadId { proxy, ticket }, slot, stamp })
+            }
+            _ => None,
+        };
+        let given = Given { proxy, at: cx.now, assignment, confirmed: cx.now, in_transit: None };
         let earlier = self.in_flight.insert(slot, given);
         assert!(earlier.is_none(), "slot {slot} was given out twice in one ballot");
         (self.last, self.last_given_at) = (self.last.max(slot), cx.now);

@@ -137,7 +137,10 @@ impl Message {
                 | Message::Proxy(ToProxy::Accepted { .. } | ToProxy::Voted(_))
                 | Message::Replica(ToReplica::Voted { .. })
                 | Message::Leader(
-                    ToLeader::Report { .. } | ToLeader::Promise { .. } | ToLeader::Inherited { .. }
+                    ToLeader::Report { .. }
+                        | ToLeader::Promise { .. }
+                        | ToLeader::Inherited { .. }
+                        | ToLeader::Voted(_)
                 )
         )
     }
@@ -312,6 +315,9 @@ pub enum ToLeader {
     Verify { ballot: Ballot, ticket: Ticket, committed: Slot },
     /// From a replica, since format 5: the process that answers a [`Message::RollCall`].
     PresentAs(Incarnation),
+    /// From an acceptor, since format 6: these votes of the short path are on its disk, and it has
+    /// waited in vain to hear that they are committed.
+    Voted(Vec<Assignment>),
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.

@@ -9,7 +9,7 @@ use gridlog_protocol::wire::assignment::Assignment;
 use gridlog_protocol::wire::frontend::MAX_COMMAND_BYTES;
 use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use gridlog_protocol::wire::value::Stamp;
-use gridlog_protocol::{Ballot, Epoch, Note, Principal, Slot};
+use gridlog_protocol::{Ballot, Epoch, LogFormat, Note, Principal, Slot};
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape, writes};
 
@@ -57,6 +57,7 @@ fn a_write_is_answered_though_its_proxy_dies_as_soon_as_it_has_asked() {
 
     // The leader never hears that the slot is chosen, so a higher ballot finds it again.
     c.heal();
+    c.lose("a > l Voted");
     c.run_until("the slot is recovered", |c| c.count("l1", Note::ElectionsWon) == 2);
     c.commit("y");
     assert_eq!(c.writes("r2")[0], "x");
@@ -347,4 +348,65 @@ fn an_acceptors_announcements_keep_to_its_budget_of_messages() {
     // In 100 ms, its budget of 20,000 messages a second reaches each of 40 replicas 50 times.
     let (votes, announcements) = (c.sent("a1 > p Voted").len(), c.sent("a1 > r1 Voted").len());
     assert!(votes > 100 && announcements <= 51, "{announcements} messages for {votes} votes");
+}
+
+/// Has a slot assigned, of whose choice no proxy will tell the leader.
+fn assign_with_silent_proxies(c: &mut Cluster) -> Assignment {
+    c.after_tick();
+    c.lose("p > l Chosen");
+    assign(c, "x")
+}
+
+fn committed(c: &mut Cluster) -> Slot {
+    c.host("l1").status().leader.expect("it is a leader").progress.committed
+}
+
+#[test]
+fn a_proxy_that_stalls_once_it_has_asked_costs_no_ballot() {
+    let mut c = start(SHORT);
+    c.after_tick();
+    c.hold("p > l Ask");
+    c.write("x");
+    let ask = c.next("p > l Ask");
+    c.heal();
+    c.isolate(&ask.from);
+    c.inject(&ask.from, "l1", ask.message().clone());
+    c.run_ms(250);
+    assert_eq!(c.count("l1", Note::ElectionsWon), 1);
+}
+
+#[test]
+fn the_leader_counts_each_acceptor_once_in_one_column_and_only_for_its_own_assignment() {
+    let mut c = start(Shape { short_path: true, ..GRID });
+    c.lose("l > a Assign");
+    let vote = assign_with_silent_proxies(&mut c);
+    let report = |c: &mut Cluster, acceptor: &str, vote| {
+        c.inject(acceptor, "l1", Message::Leader(ToLeader::Voted(vec![vote])));
+    };
+    let (mut of_another_ballot, mut for_another_payload) = (vote, vote);
+    of_another_ballot.stamp.ballot.round += 1;
+    for_another_payload.payload.ticket.0 += 1;
+    for acceptor in ["a1", "a2"] {
+        report(&mut c, acceptor, of_another_ballot);
+        report(&mut c, acceptor, for_another_payload);
+    }
+    ["a1", "a1", "a3"].into_iter().for_each(|acceptor| report(&mut c, acceptor, vote));
+    assert!(committed(&mut c) < vote.slot);
+
+    report(&mut c, "a2", vote);
+    assert_eq!(committed(&mut c), vote.slot);
+}
+
+#[test]
+fn acceptors_report_no_votes_to_a_leader_before_format_6() {
+    for (format, reports) in [(LogFormat::V5, 0), (LogFormat::V6, 3)] {
+        let mut c = Cluster::formatted(ONE_PROXY);
+        c.restart_all_with(|first| first.format = format);
+        c.run_ms(1500);
+        c.commit("first");
+        c.run_ms(200);
+        assign_with_silent_proxies(&mut c);
+        c.run_ms(90);
+        assert_eq!(c.sent("a > l1 Voted").len(), reports, "in format {format}");
+    }
 }

@@ -255,7 +255,8 @@ impl AcceptorAudit {
             Message::Proxy(ToProxy::Voted(vote)) => {
                 self.on_vote_sent(vote.slot, vote.ballot(), log)
             }
-            Message::Replica(ToReplica::Voted { ref votes, .. }) => {
+            Message::Replica(ToReplica::Voted { ref votes, .. })
+            | Message::Leader(ToLeader::Voted(ref votes)) => {
                 votes.iter().try_for_each(|vote| self.on_vote_sent(vote.slot, vote.ballot(), log))
             }
             Message::Batcher(ToBatcher::Watermark { ballot, slot, .. }) => {

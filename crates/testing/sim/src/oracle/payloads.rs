@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridlog_protocol::wire::assignment::{Assignment, PayloadId};
-use gridlog_protocol::wire::message::{Message, ToAcceptor, ToProxy, ToReplica};
+use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use gridlog_protocol::wire::value::Batch;
 use gridlog_protocol::{Ballot, NodeId, ShardId, Slot};
 
@@ -31,7 +31,8 @@ impl Payloads {
                 self.on_assigned(assignment)
             }
             Message::Proxy(ToProxy::Voted(vote)) => self.on_voted(vote, log),
-            Message::Replica(ToReplica::Voted { votes, .. }) => {
+            Message::Replica(ToReplica::Voted { votes, .. })
+            | Message::Leader(ToLeader::Voted(votes)) => {
                 votes.iter().try_for_each(|vote| self.on_voted(vote, log))
             }
             _ => Ok(()),
