@@ -68,7 +68,7 @@ pub fn simulate_storm(seed: u64, trace: bool) -> Result<Run, Violation> {
     Ok(trial.finish("storm_judged"))
 }
 
-/// In mild weather the same four hosts stall severely. That may add half to the others' p99.
+/// In mild weather the same four hosts stall severely. That may add at most half to the others' p99.
 pub fn simulate_severe_hosts(seed: u64, trace: bool) -> Result<Run, Violation> {
     let mut trial = loaded(seed, trace)?;
     let usual = blow(MILD, (&[], SEVERE), &mut trial)?.calm;

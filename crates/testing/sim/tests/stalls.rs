@@ -1,0 +1,38 @@
+//! The simulator as a test, with every host stalling at random.
+
+use std::thread;
+
+use gridlog_sim::{
+    Campaign, Failed, Promise, Simulation, run_seeds, simulate_severe_hosts,
+    simulate_severe_leader, simulate_storm,
+};
+
+/// A seed may miss its aim for service, and no other promise.
+fn run(world: Simulation, seeds: u64) -> Campaign {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(world, 0..seeds, threads, |_| {});
+    let is_of_service = |it: &Failed| it.violation.promise == Promise::Liveness;
+    assert!(campaign.failed.iter().all(is_of_service), "{campaign}");
+    campaign
+}
+
+/// Where the sidecars are the narrowest resource, their own hosts' stalls overload them now and then.
+#[test]
+fn a_storm_seldom_costs_a_request_or_a_ballot() {
+    let campaign = run(simulate_storm, 24);
+    let is_own_host = |it: &&Failed| it.violation.detail.ends_with("Batchers narrowest");
+    assert!(campaign.failed.iter().filter(|it| !is_own_host(it)).count() <= 2, "{campaign}");
+    assert!(campaign.reach["ballots_in_storms"].times <= campaign.passed, "{campaign}");
+}
+
+#[test]
+fn in_most_clusters_a_few_severe_hosts_add_little_to_the_others_p99() {
+    let campaign = run(simulate_severe_hosts, 18);
+    assert!(campaign.failed.len() <= 6, "{campaign}");
+}
+
+#[test]
+fn in_most_clusters_a_severe_leader_hands_over_within_a_second() {
+    let campaign = run(simulate_severe_leader, 18);
+    assert!(campaign.failed.len() <= 6, "{campaign}");
+}

@@ -1,0 +1,79 @@
+# Hosts that stall
+
+## The problem
+
+On 94 real machines the cluster refused 8.7% of the peak, and [on 66 worse ones](where-the-time-goes.md) 18%, with most cores idle. A study reproduced that on one machine, with the drill that is now `scripts/weather.py`.
+In its storm `db916e27` refused 22 to 49% and took 5 to 10 ballots in 10 s. The study found five causes:
+
+1. A window is the recent rate times a horizon, which allowed only for the *quickest* recent round. Once stalls make a batch take longer than that, each window carries less than the last.
+2. The proxy leader's own window does the same behind it.
+3. A late slot left the short path, and only its proxy could tell the leader that it was chosen. So a stalled proxy held up the log, and cost a ballot.
+4. The replica in a batcher's zone won whenever its last two pongs were good. One severe replica tripled the p99.
+5. A stalling leader stayed for 3 s.
+
+It also refuted some remedies. A flat 400 ms more of horizon ended the refusals, but failed five tests of flow control, and recovery from an overload took 2.9 s where it had taken 0.3.
+Sending everything twice cost 55% more CPU. Copying the slowest fifth of the reads gained nothing once the zone only broke ties.
+
+The simulator had stalled only a few nodes, at fixed periods. `--service --stalls storm|few|leader` now gives it the drill's weather, with three zones, round trips and syncs.
+
+## The window
+
+**Stalls are measured on pings, and not on the work.** The study proposed to take what a batch took, less what it waited behind other work. But no node knows that second part. We also thought of counting the gaps in which nothing is finished,
+but slow syncs and large requests make such gaps too, and they grow with the window that they would widen. Pings overtake every queue, so a jump in their round trip is a stall and nothing else.
+On calm machines the stall time is zero. So the allocator is unchanged, with all its tests, and so is the recovery from an overload. No message changes either.
+
+The mean is weighted by time. A full window hurries the pings to one in 2 ms, and nearly all of those pass between two stalls, so a plain mean would fall just when it is needed.
+
+**The patience follows the stall time too.** That was not in the study. It removed more ballots than the leader's own count of votes did, since it also covers ticks, relayed slots and a standby's wait.
+
+| Simulated storm, each row adding to the one before | Seeds | Those in which a request fails | Ballots in 10 s |
+| --- | --: | --: | --: |
+| The zone only breaks ties | 12 | 9 | 4.6 |
+| Stall time in the windows | 12 | 4 | 4.5 |
+| Votes to the leader | 12 | 3 | 2.6 |
+| Stall time in the patience, and a first quick handover | 36 | 10 | 1.2 |
+| The same without votes to the leader | 36 | 12 | 1.8 |
+| With the votes, a longer wait for a handover where standbys stall too, and frontends that stall with their host | 36 | 5 | 0.3 |
+
+In the seeds that we traced among the last, the sidecars were the narrowest resource, and refused next to nothing. The requests failed in the sessions, on a host that loses half of its own time.
+
+**The simulator missed a limit that the drill found.** With all of the above, real processes still refused up to 5.5% of only 100,000 a second, and a batch took 400 ms to be logged. A proxy has one ask at a time, so it got about 30 slots a second,
+and a slot is at most a quarter of a window of 24 quanta. That limit now rises with the stall time or the wait for a grant, up to eightfold. Several asks at a time would be better, since slots over 256 KiB are relayed. That needs a leader that queues them, and was not built.
+
+| The drill's storm, six shared cores of a busy machine | Refused, % | Ballots | Median write, ms |
+| --- | --- | --- | --- |
+| `fc5e80c7`, 150,000 a second | 53 | 7 | Never |
+| Stall time and votes, 100,000 a second | 5.5, 0, 0.3 | 2, 2, 2 | 864, 362, 364 |
+| With the higher limit, 150,000 a second | 0, 3.0, 0 | 1, 1, 0 | 167, 369, 164 |
+| With late slots relayed as well, and asks repeated | 0, 0, 0 | 0, 0, 0 | 140, 133, 154 |
+
+The last row's changes gained nothing that showed in the simulator.
+
+**Following the `Q`-th best replica lost, and was left out.** A batcher counts a write as finished once every replica that keeps up has finished it. A review proposed the `Q`-th best, where `Q` is the number of copies that trimming needs.
+
+| A write is finished at | Seeds of 200 that miss the promise of flow control |
+| --- | --: |
+| Every replica that keeps up, without this page's other changes | 10 |
+| The same, with them | 12 |
+| The `Q`-th best of those that keep up | 11 |
+| The `Q`-th best of all that answer | 14 |
+
+The counts are within their noise, but both new rules missed the same four seeds that the second row keeps: 56, 112, 120 and 128. In some of those, requests failed at 50 to 80% of the capacity. We did not trace those. Our guess is that the third replica falls behind, and its share of the reads is lost.
+
+## Votes to the leader
+
+The prototype sent every vote to the leader, which adds half to its messages, and would have failed the test that the leader is thin. An acceptor now reports a vote only if it has not seen it committed after 60 ms. A calm leader gets none.
+The leader counts a vote only for the very assignment that its term has made, so ballot, slot, payload and stamp all match.
+
+We first meant the leader to ask which slots each acceptor has votes for in its ballot, which would cover relayed slots too. But a leader whose machine was reverted gives a slot out twice in one ballot, and would count the old votes for its new value.
+
+Our first wait was 25 ms, and with four columns a calm leader did get reports. An acceptor heard of commits only with its column's next slot. It now also takes them from the leader's enrolments, which come every 50 ms.
+
+## The handover
+
+The prototype handed over once the leader's mean delay was twice a standby's. In the simulator that took over a second in 17 seeds of 18, and up to 11 s: the mean covers 2 s, and the links' delay is in both sides.
+The leader now takes the time-weighted mean of its own timers' lateness, and compares it with what the standby's mean exceeds its present delay by. That took 0.6 s on average in 15 seeds of 18, and 1.3 to 2.5 s in the others.
+It also closed [slow-leader-shrinks-the-window](bugs/slow-leader-shrinks-the-window.md). On disks whose syncs take seconds it called needless elections, which a test caught, so the wait now grows with the syncs.
+
+**The circle.** The run on 66 machines had 45 ballots in a minute. A leader gave way after 200 ms to any standby that was much quicker at that moment, and only the slower comparison of means remembered that a node had given way.
+We infer that this was the circle, and a script in which each node is late while it leads shows one. Now a node to which the lead returns within a minute waits 15 s before it gives way for speed again. One that lacks a quorum or a shard still goes at once.
