@@ -77,3 +77,6 @@ It also closed [slow-leader-shrinks-the-window](bugs/slow-leader-shrinks-the-win
 
 **The circle.** The run on 66 machines had 45 ballots in a minute. A leader gave way after 200 ms to any standby that was much quicker at that moment, and only the slower comparison of means remembered that a node had given way.
 We infer that this was the circle, and a script in which each node is late while it leads shows one. Now a node to which the lead returns within a minute waits 15 s before it gives way for speed again. One that lacks a quorum or a shard still goes at once.
+
+An independent review found three faults by reading. A slot had no bound but the window's, so a large quantum could have made one too long for a message. A much slower leader no longer gave way during a change of membership.
+And one with a bad link could stay for those 15 s, which is now 3 s if its delay is over 300 ms.

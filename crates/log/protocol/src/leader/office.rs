@@ -122,12 +122,16 @@ impl Leader {
     pub(super) fn on_ping(&mut self, standby: NodeId, delays: Delays, cx: &mut Context) {
         let (own, stalls) = (self.delays(cx), self.proxies.own_stalls());
         let handover = self.watch.on_ping(standby, delays, own, (self.disks, stalls), cx);
-        let may_hand_over = self.term.is_some() && !self.awaits_transit(cx);
-        if may_hand_over && handover == Some(Handover::ForReach) {
-            self.invite(standby, cx);
-        } else if may_hand_over && self.change.is_none() && handover == Some(Handover::ForSpeed) {
-            cx.note(Note::HandoversForSpeed);
-            self.watch.remember_as_leader(own, stalls, cx);
+        let may_hand_over = |&why: &Handover| {
+            self.term.is_some()
+                && !self.awaits_transit(cx)
+                && (why != Handover::ForCalm || self.change.is_none())
+        };
+        if let Some(why) = handover.filter(may_hand_over) {
+            if why != Handover::ForReach {
+                cx.note(Note::HandoversForSpeed);
+                self.watch.remember_as_leader(own, stalls, cx);
+            }
             self.invite(standby, cx);
         } else if self.is_in_office() && self.is_effective(cx) {
             cx.send(standby, Message::Leader(ToLeader::Pong));

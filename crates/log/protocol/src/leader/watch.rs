@@ -109,16 +109,21 @@ struct AsLeader {
 pub(super) enum Handover {
     /// It lacks a quorum, the requests, a shard or the means to trim, and the standby does not.
     ForReach,
+    /// The standby is much quicker, or reaches more proxies or replicas.
     ForSpeed,
+    /// The standby stalls less. That is not worth a change of membership that is under way.
+    ForCalm,
 }
 
 struct Standby {
     heard: Time,
     delays: Delays,
-    /// Since when it has [outdone](Delays::outdoes) this node, or has stalled far less.
-    better_since: Option<Time>,
+    /// Since when it has [outdone](Delays::outdoes) this node.
+    quicker_since: Option<Time>,
     /// Since when its usual delay has been clearly below this node's.
     calmer_since: Option<Time>,
+    /// Since when it has stalled far less than this node.
+    far_calmer_since: Option<Time>,
 }
 
 impl Watch {
@@ -201,29 +206,38 @@ impl Watch {
         let is_far_calmer = usual.is_some()
             && stalls > its.stalls() * FAR_CALMER + timeouts::stalling_leader_margin(cx);
         let outdoes = its.outdoes(own, cx);
-        let is_better = outdoes || is_far_calmer;
 
         let earlier = self.standbys.get(&from);
         let since = |holds: bool, before: Option<Time>| holds.then(|| before.unwrap_or(cx.now));
-        let better_since = since(is_better, earlier.and_then(|it| it.better_since));
+        let quicker_since = since(outdoes, earlier.and_then(|it| it.quicker_since));
+        let far_calmer_since = since(is_far_calmer, earlier.and_then(|it| it.far_calmer_since));
         let calmer_since = since(is_calmer, earlier.and_then(|it| it.calmer_since));
-        let standby = Standby { heard: cx.now, delays: its, better_since, calmer_since };
+        let standby =
+            Standby { heard: cx.now, delays: its, quicker_since, calmer_since, far_calmer_since };
         self.standbys.insert(from, standby);
 
         let has_lasted =
             |since: Option<Time>, wait| since.is_some_and(|it| cx.now.since(it) > wait);
         if outdoes && !its.is_only_quicker_than(own) {
-            return has_lasted(better_since, its.wait_to_replace(own, cx))
+            return has_lasted(quicker_since, its.wait_to_replace(own, cx))
                 .then_some(Handover::ForReach);
         }
         // Where even the standby is often late, either of the two is the quicker one by chance for longer.
         let for_better = timeouts::quicker_standby_wait(cx)
             + its.stalls() * WAIT_IN_STALLS
             + backlog * WAIT_IN_SYNCS;
-        let least = timeouts::second_lap_wait(cx) * self.has_come_full_circle(cx).into();
-        let is_due = has_lasted(better_since, for_better.max(least))
+        let least = match self.has_come_full_circle(cx) {
+            false => Duration::ZERO,
+            // Such a delay is more likely a bad link than the load of leading.
+            true if own.now > timeouts::peer_silence(cx) => timeouts::calmer_standby_wait(cx),
+            true => timeouts::second_lap_wait(cx),
+        };
+        if has_lasted(quicker_since, for_better.max(least)) {
+            return Some(Handover::ForSpeed);
+        }
+        let is_due = has_lasted(far_calmer_since, for_better.max(least))
             || has_lasted(calmer_since, timeouts::calmer_standby_wait(cx).max(least));
-        is_due.then_some(Handover::ForSpeed)
+        is_due.then_some(Handover::ForCalm)
     }
 
     /// Whether the lead has come back to this node soon after it gave way for speed. Then leading is
@@ -256,7 +270,8 @@ impl Watch {
             cx.relay(Relay { behind: Vec::new(), ahead, message: ToLeader::TakeOver });
         }
         for standby in self.standbys.values_mut() {
-            (standby.better_since, standby.calmer_since) = (None, None);
+            (standby.quicker_since, standby.calmer_since, standby.far_calmer_since) =
+                (None, None, None);
         }
     }
 
