@@ -65,6 +65,11 @@ pub trait Source {
     fn register(&self, _: &Place, _: &Manifest) -> impl Future<Output = BTreeSet<String>> {
         async { BTreeSet::new() }
     }
+
+    /// See [`link_records`](crate::link_records).
+    fn link_records(&self, _: &Place, _: &Manifest) -> impl Future<Output = Result<(), Error>> {
+        async { Ok(()) }
+    }
 }
 
 /// A cluster that is reached over the network.
@@ -74,6 +79,14 @@ pub(crate) struct Remote<'a> {
     pub client: OnceLock<Client>,
     /// The membership of a log that has stopped. Nodes that have left it would give another.
     pub last_membership: Option<Arc<Membership>>,
+}
+
+impl<'a> Remote<'a> {
+    /// A cluster that serves, and whose reads are given up after `patience`.
+    pub fn new(cluster: &'a Cluster, patience: Duration) -> Self {
+        let client = cluster.client().with_timeout(patience).into();
+        Remote { cluster, client, last_membership: None }
+    }
 }
 
 impl Source for Remote<'_> {
@@ -130,5 +143,9 @@ impl Source for Remote<'_> {
 
     async fn register(&self, place: &Place, manifest: &Manifest) -> BTreeSet<String> {
         generations::register(self.cluster, place, manifest).await
+    }
+
+    async fn link_records(&self, place: &Place, manifest: &Manifest) -> Result<(), Error> {
+        generations::link_records(place, manifest).await
     }
 }

@@ -1,6 +1,6 @@
 //! Holds a walk against the change feed, so that its listing is complete or says that it may not be.
 //!
-//! It asks only two things of the walk: that entries come in [`walk_order`](super::walker::walk_order),
+//! It asks only two things of the walk: that entries come in [`walk_order`](gridlog_metadata::api::walk_order),
 //! and that each name is read after the walk has begun and before any later entry is given.
 
 use std::pin::pin;
@@ -75,7 +75,7 @@ pub async fn print(
         Check::Frozen(slot, _) if last_slot(tree).await == Some(slot) => Ok(()),
         Check::Frozen(_, flaw) | Check::Failed(flaw) => bail!(
             "{flaw}; so this listing may lack entries or repeat them. Run it again, or list a \
-             cluster that was restored from a backup"
+             backup with `export --from`"
         ),
     }
 }

@@ -1,6 +1,6 @@
 //! The planner's loop. It is one future that spawns nothing, so any executor can run it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Instant;
@@ -12,8 +12,9 @@ use gridlog_client::Failure;
 use gridlog_protocol::wire::planner::PlannerCounts;
 use gridlog_protocol::{AutoSplit, Placement, ShardId};
 
+use crate::busyness::{Busyness, SATURATED_LOAD};
 use crate::decide::{self, Destination, Facts, Flow, History, Job, Reason, Shards};
-use crate::moves::{Move, Mover, Progress, Shared, unused_partitions};
+use crate::moves::{Heat, Move, Mover, Progress, Shared, unused_partitions};
 use crate::report::Reporter;
 use crate::requests::Error;
 use crate::scan::Scanner;
@@ -22,10 +23,6 @@ use crate::{Limits, Observer, Writer, observe};
 
 /// Each round connects to every replica. So for each this many, a round takes its usual time once more.
 const REPLICAS_PER_ROUND: u32 = 128;
-
-/// A partition with this estimated load fills its thread. Flow control may then keep its queue at the
-/// batchers, where the replica's backlog does not show it.
-const SATURATED_LOAD: f32 = 0.5;
 
 /// Plans for ever, within the limits that the cluster's `auto-split` setting selects. It may be
 /// dropped at any time.
@@ -36,8 +33,9 @@ pub async fn run(env: &impl Observer) {
 /// The same with other limits in place of the usual ones, so that a test can reach them quickly.
 pub async fn run_within(env: &impl Observer, usual: Limits) {
     let (shared, mut running) = (Shared::default(), FuturesUnordered::new());
-    let (mode, scanner, history, reporter, moving) = Default::default();
-    let mut planner = Planner { usual, mode, replicas: 0, scanner, history, reporter, moving };
+    let (mode, busyness, scanner, history, reporter, moving) = Default::default();
+    let mut planner =
+        Planner { usual, mode, replicas: 0, busyness, scanner, history, reporter, moving };
     loop {
         let (round, ended) = alongside(&mut running, planner.round(env, &shared)).await;
         ended.into_iter().for_each(|ended| planner.on_ended(env, ended, &shared));
@@ -73,6 +71,7 @@ struct Planner {
     mode: Option<AutoSplit>,
     /// How many answered in the last round.
     replicas: u32,
+    busyness: Busyness,
     scanner: Scanner,
     history: History,
     reporter: Reporter,
@@ -104,6 +103,7 @@ struct Order {
     full_shards: Vec<ShardId>,
     limits: Limits,
     can_wait: bool,
+    heat: Heat,
     progress: Rc<Progress>,
     abort: AbortRegistration,
 }
@@ -129,6 +129,7 @@ impl Planner {
         self.replicas = statistics.replicas.len() as u32;
         self.mode = Some(statistics.membership.settings.auto_split());
         let (limits, mut view) = (self.limits(), View::of(&statistics));
+        self.busyness.correct(&mut view, &statistics);
         if self.mode == Some(AutoSplit::Stress) {
             // Its cuts need not gain anything, so they do not wait for cores to spare.
             view.shards.values_mut().for_each(|shard| shard.cores = f32::INFINITY);
@@ -146,7 +147,11 @@ impl Planner {
         let mut sampled = self.reporter.wanted_samples(&view, env.now());
         let busy = decide::too_busy(&view, &limits).into_iter();
         sampled.extend(busy.filter(|&id| view.largest_in(id).is_some()).chain(to_cut.clone()));
+        sampled.extend(decide::suspects(&view));
         observe::add_requests(env, &mut view, sampled.into_iter().collect()).await;
+        if !is_paused {
+            observe::add_full_quotas(env, &mut view, &limits).await;
+        }
         observe::add_contents(env, &mut view, to_cut).await;
 
         let now = env.now();
@@ -181,7 +186,15 @@ impl Planner {
             abort: handle,
         };
         self.moving.insert(job.volume.clone(), running);
-        let can_wait = !matches!(reason, Reason::Busy | Reason::CutDidNotHelp) && has_room(view);
+        let is_urgent = match reason {
+            Reason::Busy | Reason::CutDidNotHelp => true,
+            Reason::UnevenShards => job.flows.iter().any(|it| view.overloaded.contains(&it.from)),
+            _ => false,
+        };
+        let can_wait = !is_urgent && has_room(view);
+        let sources = BTreeSet::from_iter(job.flows.iter().map(|flow| flow.source));
+        let requests = sources.iter().filter_map(|id| view.requests.get(id)).flatten();
+        let heat = Heat::new(requests.filter_map(|it| it.path.clone()).collect());
         let full_shards =
             view.shards.iter().filter(|(_, it)| it.is_full).map(|(&id, _)| id).collect();
         Order {
@@ -191,6 +204,7 @@ impl Planner {
             full_shards,
             limits: self.limits(),
             can_wait,
+            heat,
             progress,
             abort,
         }
@@ -278,10 +292,11 @@ impl Running {
 }
 
 impl Order {
-    async fn carry_out(self, env: &impl Writer, shared: &Shared) -> Ended {
+    async fn carry_out(mut self, env: &impl Writer, shared: &Shared) -> Ended {
+        let heat = std::mem::take(&mut self.heat);
         let (job, mut mover) = (&self.job, Mover::new(env, self.limits, &self.job.volume, shared));
         (mover.can_wait, mover.progress) = (self.can_wait, self.progress.clone());
-        mover.scope = self.volume.table.scope.clone();
+        (mover.scope, mover.heat) = (self.volume.table.scope.clone(), heat);
         mover.placement = job.reason.is_tidying().then_some(&self.placement);
         let moves = self.moves(env).await;
         let outcome = async {

@@ -21,6 +21,8 @@ mod pages;
 mod pauses;
 mod ranges;
 mod renames;
+mod revival;
+mod scans;
 mod trash;
 mod txn;
 mod uneven;
