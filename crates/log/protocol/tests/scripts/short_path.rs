@@ -410,3 +410,101 @@ fn acceptors_report_no_votes_to_a_leader_before_format_6() {
         assert_eq!(c.sent("a > l1 Voted").len(), reports, "in format {format}");
     }
 }
+
+#[test]
+fn a_proxy_finishes_a_slot_that_was_committed_and_trimmed_without_it() {
+    let mut c = start(SHORT);
+    c.after_tick();
+    c.hold("p > l Ask");
+    c.write("x");
+    let ask = c.next("p > l Ask");
+    c.heal();
+    c.lose(&format!("a > {}", ask.from));
+    c.release("p > l Ask");
+    let slot = c.applied("r1");
+    c.run_until("the leader has counted the votes", |c| committed(c) >= slot);
+    c.run_ms(300);
+    ["r1", "r2"].into_iter().for_each(|replica| _ = c.checkpoint(replica));
+    c.run_until("the slot is trimmed", |c| c.acceptor("a1").trimmed >= slot);
+    c.forget_sent();
+
+    c.heal();
+    c.run_until("the proxy has finished", |c| {
+        !c.sent(&format!("{} > b1 Logged", ask.from)).is_empty()
+    });
+    c.commit("y");
+    assert_eq!(c.count("l1", Note::ElectionsWon), 1);
+    assert_eq!(c.log("r1")[..slot.0 as usize], c.log("r2")[..slot.0 as usize]);
+}
+
+#[test]
+fn replicas_fetch_a_slot_that_the_leader_counted_after_its_proxy_died() {
+    let mut c = start(SHORT);
+    c.after_tick();
+    c.hold("p > l Ask");
+    c.lose("p > r Payload");
+    c.write("x");
+    let proxy = c.next("p > l Ask").from;
+    [&proxy, "b1"].into_iter().for_each(|node| c.crash(node));
+    c.release("p > l Ask");
+    c.heal();
+    c.run_ms(300);
+    assert!(c.writes("r1") == ["x"] && c.writes("r2") == ["x"]);
+    assert_eq!(c.count("l1", Note::ElectionsWon), 1);
+}
+
+#[test]
+fn replicas_agree_though_two_leaders_answer_one_repeated_ask() {
+    for first_voters in ["a1", "a1,a2"] {
+        let mut c = start(ONE_PROXY);
+        c.after_tick();
+        c.hold("p > l Ask");
+        c.write("x");
+        c.run_ms(60);
+        c.hold("l > a Assign");
+        c.lose("l1,a > p Grant,Voted");
+        c.release("p > l1 Ask");
+        c.release(&format!("l1 > {first_voters} Assign"));
+        c.crash("l1");
+        c.run_until("l2 leads", |c| c.leads("l2"));
+        c.heal();
+        c.release("p > l2 Ask");
+        c.release("l > a Assign");
+        c.commit("y");
+        c.run_ms(1000);
+        let both = c.log("r1").len().min(c.log("r2").len());
+        assert_eq!(c.log("r1")[..both], c.log("r2")[..both]);
+        assert!(c.writes("r2").contains(&"x".into()) && c.writes("r2").contains(&"y".into()));
+    }
+}
+
+#[test]
+fn a_proxy_that_missed_its_grant_and_the_votes_soon_gets_another_slot() {
+    let mut c = start(ONE_PROXY);
+    c.after_tick();
+    c.lose("l,a > p Grant,Voted");
+    assign(&mut c, "x");
+    c.heal();
+    let next = c.write("y");
+    let waited = (0..2000).take_while(|_| {
+        c.run_ms(1);
+        c.reply(next).is_none()
+    });
+    let waited = waited.count();
+    assert!(waited <= 200, "the next write waited for {waited} ms");
+}
+
+#[test]
+fn a_proxy_that_missed_the_news_of_an_election_soon_gets_a_slot() {
+    let mut c = start(ONE_PROXY);
+    c.crash("l1");
+    c.lose("l > p Ballot");
+    let write = c.write("x");
+    c.run_until("l2 leads", |c| c.leads("l2"));
+    let waited = (0..2000).take_while(|_| {
+        c.run_ms(1);
+        c.reply(write).is_none()
+    });
+    let waited = waited.count();
+    assert!(waited <= 100, "the write waited for {waited} ms");
+}
