@@ -80,3 +80,4 @@ We infer that this was the circle, and a script in which each node is late while
 
 An independent review found three faults by reading. A slot had no bound but the window's, so a large quantum could have made one too long for a message. A much slower leader no longer gave way during a change of membership.
 And one with a bad link could stay for those 15 s, which is now 3 s if its delay is over 300 ms.
+Another found that a repeated ask was dead time if the leader had answered it already: after one lost grant the next write waited 499 ms, and not 49. An ask is now repeated only while the leader is silent.

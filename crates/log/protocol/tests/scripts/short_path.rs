@@ -154,6 +154,7 @@ fn a_leader_that_was_stalled_assigns_the_payload_that_went_ahead_and_only_once()
     let mut c = start(ONE_PROXY);
     c.after_tick();
     c.hold("p > l Ask");
+    c.lose("l > p LeaderPing");
     c.write("x");
     c.run_ms(80);
     assert_eq!(c.sent("p1 > l1 Ask").len(), 2);
