@@ -81,3 +81,18 @@ We infer that this was the circle, and a script in which each node is late while
 An independent review found three faults by reading. A slot had no bound but the window's, so a large quantum could have made one too long for a message. A much slower leader no longer gave way during a change of membership.
 And one with a bad link could stay for those 15 s, which is now 3 s if its delay is over 300 ms.
 Another found that a repeated ask was dead time if the leader had answered it already: after one lost grant the next write waited 499 ms, and not 49. An ask is now repeated only while the leader is silent.
+
+## A shard that lags: a design, not built
+
+If two of a shard's three replicas fall behind, the third still serves, and the batchers follow it. Trimming needs two, so the log grows until it is full, and then every shard stops. That shard's writes should be slowed first.
+
+Following the `Q`-th best replica cannot do it. A replica that is 2 s behind stops answering pings, so the batchers lose sight of it just when it matters. And a batcher of a large cluster hears only its home replica.
+Nor should lag alone slow anything: a replica that is being rebuilt is minutes behind and gaining, and the log has room for that. The rule needs the room on the acceptors' disks, which only they know, and the saved slots, which only the leader knows.
+
+1. An acceptor tells the leader what share of its room the log takes. Today it says only that its disk is full.
+2. From half full, the leader names each shard that holds the trim point back and whose `Q`-th replica is still saving. A dead replica gains nothing from fewer writes, so a dead shard fills the log as it does now.
+3. It gives that shard a *write share*, which falls from all at half full to a tenth at nine tenths, and rises again while that replica gains on the log. It tells the shard's replicas, and the order lapses unless it is renewed.
+4. A serving replica adds the share to its pongs. A batcher keeps one more flow for the shard's writes, whose window is that share of their recent rate. So the usual rule holds and refuses them, tenants are treated fairly, and reads are not touched.
+5. Votes, aborts and renewals of sessions never enter that flow. A batcher cannot tell a lease's renewal from another write, so the state machine's gate would have to say.
+
+That is three new messages in format 6 and a new hook for state machines, and nobody has reviewed it. The simulator's lasting faults with small disks are the place to test it.
