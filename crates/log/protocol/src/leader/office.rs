@@ -125,10 +125,10 @@ impl Leader {
         let may_hand_over = |&why: &Handover| {
             self.term.is_some()
                 && !self.awaits_transit(cx)
-                && (why != Handover::ForCalm || self.change.is_none())
+                && (why != Handover::Calm || self.change.is_none())
         };
         if let Some(why) = handover.filter(may_hand_over) {
-            if why != Handover::ForReach {
+            if why != Handover::Reach {
                 cx.note(Note::HandoversForSpeed);
                 self.watch.remember_as_leader(own, stalls, cx);
             }

@@ -108,11 +108,11 @@ struct AsLeader {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Handover {
     /// It lacks a quorum, the requests, a shard or the means to trim, and the standby does not.
-    ForReach,
+    Reach,
     /// The standby is much quicker, or reaches more proxies or replicas.
-    ForSpeed,
+    Speed,
     /// The standby stalls less. That is not worth a change of membership that is under way.
-    ForCalm,
+    Calm,
 }
 
 struct Standby {
@@ -220,7 +220,7 @@ impl Watch {
             |since: Option<Time>, wait| since.is_some_and(|it| cx.now.since(it) > wait);
         if outdoes && !its.is_only_quicker_than(own) {
             return has_lasted(quicker_since, its.wait_to_replace(own, cx))
-                .then_some(Handover::ForReach);
+                .then_some(Handover::Reach);
         }
         // Where even the standby is often late, either of the two is the quicker one by chance for longer.
         let for_better = timeouts::quicker_standby_wait(cx)
@@ -233,11 +233,11 @@ impl Watch {
             true => timeouts::second_lap_wait(cx),
         };
         if has_lasted(quicker_since, for_better.max(least)) {
-            return Some(Handover::ForSpeed);
+            return Some(Handover::Speed);
         }
         let is_due = has_lasted(far_calmer_since, for_better.max(least))
             || has_lasted(calmer_since, timeouts::calmer_standby_wait(cx).max(least));
-        is_due.then_some(Handover::ForCalm)
+        is_due.then_some(Handover::Calm)
     }
 
     /// Whether the lead has come back to this node soon after it gave way for speed. Then leading is
