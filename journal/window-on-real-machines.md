@@ -12,7 +12,7 @@ The same machines run three builds in turn: the old one, the new one with the st
 **They did not answer it.** These hosts were too calm to shrink the window, and the stalls that we added overloaded a shard instead. They did show a cost of the new window.
 
 Three machines had the log, six had two shards with two lanes each, and six had a sidecar and 200 connections. The load was 400,000 a second for 40 s, on a fresh volume of 4 million files, with TLS.
-The old build is `fc5e80c7`. The others are a trial build with all of [the changes for slow hosts](slow-hosts.md), and the clients' new failover. No answer was wrong, and the replicas agreed. Each cell has two runs.
+The old build is `fc5e80c7`. The others are a trial build with all of [the changes for slow hosts](stalling-hosts.md), and the clients' new failover. No answer was wrong, and the replicas agreed. Each cell has two runs.
 
 | Weather | Build | Refused, % | Median write, ms | Writes' p99, ms | Service lost, s |
 | --- | --- | --- | --- | --- | --- |
