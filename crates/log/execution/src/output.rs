@@ -5,7 +5,7 @@ use std::mem::take;
 
 use foldhash::fast::RandomState;
 use gridlog_machine::{Locks, MAX_ANSWER_BYTES};
-use gridlog_protocol::wire::frontend::{Refusal, Response};
+use gridlog_protocol::wire::frontend::{Refusal, Response, append_result};
 use gridlog_protocol::wire::load::Sample;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::receipt::Channel;
@@ -41,6 +41,8 @@ pub struct Output {
     /// The message being built for each unbatcher. Clients choose these keys, so the hasher is
     /// seeded at random. Iteration follows insertion order, and so stays deterministic.
     open: IndexMap<NodeId, Draft, RandomState>,
+    /// The index in `open` that was used last. Consecutive answers usually go the same way.
+    last: usize,
     closed: Vec<(NodeId, Replies)>,
     /// The initial capacity of a draft. It follows recent messages, so that drafts seldom
     /// reallocate.
@@ -134,7 +136,7 @@ impl Output {
         match outcome {
             // It would break the link that carried it. Any refusal would say that the write has not run.
             Ok(result) if result.len() > MAX_ANSWER_BYTES => {}
-            Ok(result) => self.respond(to, &Response::Result { tag: to.tag, result }),
+            Ok(result) => self.respond_with(to, |bytes| append_result(to.tag, result, bytes)),
             Err(why) => self.respond(to, &Response::Refused { tag: to.tag, why }),
         }
     }
@@ -185,13 +187,17 @@ impl Output {
     }
 
     pub(crate) fn respond(&mut self, to: ReplyTo, response: &Response<'_>) {
-        let drafts = self.open.len();
-        let draft = self.open.entry(to.unbatcher).or_insert_with(|| {
-            let left = MOST_RESERVED_BYTES.saturating_sub(drafts * self.usual_bytes);
-            Draft { runs: Vec::new(), bytes: Vec::with_capacity(self.usual_bytes.min(left)) }
-        });
+        self.respond_with(to, |bytes| codec::append(response, bytes));
+    }
+
+    #[inline]
+    fn respond_with(&mut self, to: ReplyTo, append: impl FnOnce(&mut Vec<u8>)) {
+        if self.open.get_index(self.last).is_none_or(|(last, _)| *last != to.unbatcher) {
+            self.last = self.open_draft(to.unbatcher);
+        }
+        let draft = &mut self.open[self.last];
         let start = draft.bytes.len();
-        codec::append(response, &mut draft.bytes);
+        append(&mut draft.bytes);
         let length = (draft.bytes.len() - start) as u32;
         match draft.runs.last_mut() {
             Some((conn, run)) if *conn == to.conn => *run += length,
@@ -200,6 +206,16 @@ impl Output {
         if draft.bytes.len() >= MESSAGE_BYTES {
             self.closed.push((to.unbatcher, take(draft).close()));
         }
+    }
+
+    #[inline(never)]
+    fn open_draft(&mut self, unbatcher: NodeId) -> usize {
+        let left = MOST_RESERVED_BYTES.saturating_sub(self.open.len() * self.usual_bytes);
+        let entry = self.open.entry(unbatcher);
+        let index = entry.index();
+        let bytes = || Vec::with_capacity(self.usual_bytes.min(left));
+        entry.or_insert_with(|| Draft { runs: Vec::new(), bytes: bytes() });
+        index
     }
 }
 

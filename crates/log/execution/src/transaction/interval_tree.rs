@@ -11,7 +11,8 @@ use std::sync::Arc;
 
 use gridlog_machine::{KeyRange, alteration};
 use gridlog_protocol::Position;
-use xxhash_rust::xxh3::xxh3_64;
+
+use crate::summing::word_sum;
 
 /// Once a search has a result, it visits at most this many more nodes for a newer one.
 const VISITS_FOR_A_NEWER_OWNER: u32 = 48;
@@ -66,8 +67,9 @@ impl Interval {
         Interval { checksum: interval.sum(), ..interval }
     }
 
+    #[inline]
     fn sum(&self) -> u64 {
-        xxh3_64(&self.keys) ^ (u64::from(self.start_len) << 32 | u64::from(self.end_offset))
+        word_sum(&self.keys) ^ (u64::from(self.start_len) << 32 | u64::from(self.end_offset))
     }
 
     /// [Reports](alteration) if it has been altered in memory.

@@ -14,6 +14,7 @@ use super::footprints;
 use super::outbox::{Submission, VoteCharge};
 use super::votes::{LoggedVotes, Votes};
 use crate::partition::{Arrival, Point};
+use crate::summing::word_sum;
 
 /// A batcher's charge for a participant covers a vote of this size.
 const PREPAID_VOTE_BYTES: usize = 1 << 10;
@@ -109,7 +110,7 @@ impl Queued {
 
     /// A checksum of what never changes.
     pub fn checksum_of_command(&self) -> u64 {
-        let command = serde_bytes::Bytes::new(&self.command);
+        let command = (self.command.len(), word_sum(&self.command));
         checksum(&(self.arrival, command, self.kind, &self.participants, self.own))
     }
 

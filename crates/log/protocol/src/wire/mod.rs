@@ -24,4 +24,5 @@ pub mod record;
 pub mod status;
 pub mod trust;
 pub mod value;
+mod varint;
 pub mod vote;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::addressed::{Envelope, Head};
 use super::value::{Command, Placed, Query, ReplyTo};
+use super::varint::{take_u32, take_u64};
 use crate::{ClientId, ConnId, NodeId, PartitionId, Principal, Seq, Tag, codec};
 
 /// Room for the longest encoding of a [`Sender`] or a head.
@@ -42,7 +43,7 @@ pub struct Record<'a> {
 }
 
 /// What the commands of one packet have in common. It would be a third of a small command.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Sender {
     unbatcher: NodeId,
     conn: ConnId,
@@ -51,12 +52,33 @@ pub struct Sender {
     floor: Seq,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct PlacedHead {
     tag: Tag,
     seq: Seq,
     offset: u32,
     width: u32,
+}
+
+impl Sender {
+    #[inline(always)]
+    fn decode(mut bytes: &[u8]) -> Option<Sender> {
+        let from = &mut bytes;
+        let (unbatcher, conn) = (NodeId(take_u32(from)?), take_conn(from)?);
+        let (principal, client) = (Principal(take_u64(from)?), ClientId(take_u64(from)?));
+        let floor = Seq(take_u64(from)?);
+        bytes.is_empty().then_some(Sender { unbatcher, conn, principal, client, floor })
+    }
+}
+
+impl PlacedHead {
+    #[inline(always)]
+    fn decode(mut bytes: &[u8]) -> Option<PlacedHead> {
+        let from = &mut bytes;
+        let (tag, seq) = (Tag(take_u64(from)?), Seq(take_u64(from)?));
+        let (offset, width) = (take_u32(from)?, take_u32(from)?);
+        bytes.is_empty().then_some(PlacedHead { tag, seq, offset, width })
+    }
 }
 
 /// A command that is encoded for one place in a slice. See [`Placed::after`].
@@ -121,7 +143,7 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn offset(&self) -> Option<u32> {
         match self {
-            Entry::Command(it) => codec::decode(it.head).ok().map(|it: PlacedHead| it.offset),
+            Entry::Command(it) => PlacedHead::decode(it.head).map(|it| it.offset),
             Entry::Addressed(it) => codec::decode(it.head).ok().map(|it: Head| it.offset),
         }
     }
@@ -131,7 +153,7 @@ impl<'a> Entry<'a> {
     pub fn offsets(&self) -> Option<Range<u64>> {
         match self {
             Entry::Command(it) => {
-                let PlacedHead { offset, width, .. } = codec::decode(it.head).ok()?;
+                let PlacedHead { offset, width, .. } = PlacedHead::decode(it.head)?;
                 Some(u64::from(offset)..u64::from(offset) + u64::from(width))
             }
             Entry::Addressed(it) => it.open().map(|it| it.offsets()),
@@ -207,10 +229,10 @@ impl<'a> CommandDecoder<'a> {
     pub fn decode(&mut self, record: Record<'a>) -> Option<Placed<'a>> {
         let Record { partition, sender, head, bytes } = record;
         if !std::ptr::eq(sender, self.encoded_sender) {
-            (self.encoded_sender, self.sender) = (sender, codec::decode(sender).ok());
+            (self.encoded_sender, self.sender) = (sender, Sender::decode(sender));
         }
         let Sender { unbatcher, conn, principal, client, floor } = self.sender?;
-        let PlacedHead { tag, seq, offset, width } = codec::decode(head).ok()?;
+        let PlacedHead { tag, seq, offset, width } = PlacedHead::decode(head)?;
         let reply_to = ReplyTo { unbatcher, conn, tag };
         let command = Command { reply_to, principal, client, seq, floor, width, bytes };
         Some(Placed { partition, offset, command })
@@ -232,9 +254,11 @@ impl<'a> Record<'a> {
 
     #[inline]
     pub fn query(self) -> Option<Query<'a>> {
-        let Record { partition, head, bytes, .. } = self;
-        let (principal, reply_to) = codec::decode(head).ok()?;
-        Some(Query { partition, principal, reply_to, bytes })
+        let Record { partition, mut head, bytes, .. } = self;
+        let from = &mut head;
+        let (principal, unbatcher) = (Principal(take_u64(from)?), NodeId(take_u32(from)?));
+        let reply_to = ReplyTo { unbatcher, conn: take_conn(from)?, tag: Tag(take_u64(from)?) };
+        head.is_empty().then_some(Query { partition, principal, reply_to, bytes })
     }
 }
 
@@ -252,6 +276,13 @@ impl<'a> Placed<'a> {
 pub(super) fn append_envelope(envelope: Envelope<'_>, to: &mut Vec<u8>) {
     let parts = [envelope.recipients, envelope.head, envelope.body].map(serde_bytes::Bytes::new);
     codec::append(&(ADDRESSED, parts), to);
+}
+
+#[inline(always)]
+fn take_conn(from: &mut &[u8]) -> Option<ConnId> {
+    let (&bytes, rest) = from.split_first_chunk()?;
+    *from = rest;
+    Some(ConnId(u64::from_le_bytes(bytes)))
 }
 
 /// A varint of up to four bytes, which is enough for any partition or length.
@@ -316,7 +347,40 @@ impl<'de: 'a, 'a> Deserialize<'de> for Query<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::frontend::MAX_COMMAND_BYTES;
+    use crate::wire::frontend::{MAX_COMMAND_BYTES, Response, append_result};
+
+    #[test]
+    fn the_quick_forms_agree_with_the_codec_whatever_one_byte_is() {
+        let reply_to =
+            ReplyTo { unbatcher: NodeId(300), conn: ConnId(u64::MAX - 9), tag: Tag(1 << 40) };
+        let (principal, client) = (Principal(u64::MAX), ClientId(1 << 60));
+        let sound = [
+            codec::encode(&(reply_to.unbatcher, reply_to.conn, principal, client, Seq(200))),
+            codec::encode(&(reply_to.tag, Seq(200), u32::MAX, 1u32)),
+            codec::encode(&(principal, reply_to)),
+        ];
+        for (sound, byte) in sound.iter().flat_map(|it| (0..=u8::MAX).map(move |byte| (it, byte))) {
+            for at in 0..sound.len() {
+                let mut head = sound.clone();
+                head[at] = byte;
+                let sender = Sender::decode(&head)
+                    .map(|it| (it.unbatcher, it.conn, it.principal, it.client, it.floor));
+                assert_eq!(sender, codec::decode(&head).ok());
+                let placed =
+                    PlacedHead::decode(&head).map(|it| (it.tag, it.seq, it.offset, it.width));
+                assert_eq!(placed, codec::decode(&head).ok());
+                let record =
+                    Record { partition: PartitionId(1), sender: &[], head: &head, bytes: &[] };
+                assert_eq!(
+                    record.query().map(|it| (it.principal, it.reply_to)),
+                    codec::decode(&head).ok()
+                );
+            }
+        }
+        let (tag, result, mut appended) = (reply_to.tag, &[7; 200], Vec::new());
+        append_result(tag, result, &mut appended);
+        assert_eq!(appended, codec::encode(&Response::Result { tag, result }));
+    }
 
     #[test]
     fn the_largest_commands_read_back_though_senders_are_left_out() {

@@ -5,6 +5,7 @@
 //! and so is a range of a directory's names with their subtrees.
 
 use gridlog_machine::{Locks, LogFormat, PartitionId};
+use wide::u8x16;
 
 use super::command::{Command, is_compound};
 use super::format_4;
@@ -136,6 +137,22 @@ fn append_key(path: Path<'_>, key: &mut Vec<u8>) {
     append_encoded(path.as_str().as_bytes(), key);
 }
 
+#[inline]
 fn append_encoded(path: &[u8], key: &mut Vec<u8>) {
-    key.extend(path.iter().map(|&byte| if byte == b'/' { SEPARATOR } else { byte }));
+    let encode = |byte| if byte == b'/' { SEPARATOR } else { byte };
+    let Some(last) = path.last_chunk::<16>() else {
+        return key.extend(path.iter().copied().map(encode));
+    };
+    // The last chunk overlaps the one before, which is much quicker than ending a byte at a time.
+    let start = key.len();
+    key.extend_from_slice(path);
+    let (chunks, _) = key[start..].as_chunks_mut::<16>();
+    chunks.iter_mut().for_each(|chunk| *chunk = encode_chunk(*chunk));
+    *key.last_chunk_mut().expect("the path is in it") = encode_chunk(*last);
+}
+
+#[inline]
+fn encode_chunk(chunk: [u8; 16]) -> [u8; 16] {
+    let chunk = u8x16::from_array(chunk);
+    chunk.simd_eq(u8x16::splat(b'/')).select(u8x16::splat(SEPARATOR), chunk).to_array()
 }
