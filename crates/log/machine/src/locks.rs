@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::LogFormat;
+use crate::{LogFormat, Outline};
 
 /// A half-open range of byte strings, in lexicographic order. It is never empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,7 @@ pub struct Locks {
     keys: Vec<u8>,
     /// Where each range's start and end are in `keys`. An empty end means that there is none.
     ranges: Vec<(Range<usize>, Range<usize>)>,
+    outline: Outline,
     is_estimate: bool,
     format: Option<LogFormat>,
 }
@@ -36,7 +37,7 @@ pub struct Locks {
 impl Locks {
     /// Locks every key.
     pub fn add_all(&mut self) {
-        self.ranges.push((0..0, 0..0));
+        self.push(0..0, 0..0);
     }
 
     /// Locks exactly one key.
@@ -62,7 +63,7 @@ impl Locks {
         self.keys.extend_from_slice(suffix);
         let end = start.start..self.keys.len();
         if !suffix.is_empty() {
-            self.ranges.push((start, end));
+            self.push(start, end);
         }
     }
 
@@ -74,8 +75,28 @@ impl Locks {
     ) {
         let (start, end) = (self.append(start), self.append(end));
         if self.keys[start.clone()] < self.keys[end.clone()] {
-            self.ranges.push((start, end));
+            self.push(start, end);
         }
+    }
+
+    /// Adds a subtree to an [estimate](Self::is_estimate), more cheaply than by building its key. That
+    /// key would be `path`, with the byte 0 in place of each `separator`.
+    #[inline]
+    pub fn estimate_subtree(&mut self, path: &[u8], separator: u8) {
+        assert!(self.is_estimate, "it locks nothing");
+        self.outline.add_path(path, separator);
+    }
+
+    #[inline]
+    fn push(&mut self, start: Range<usize>, end: Range<usize>) {
+        self.outline.add_range(range_in(&self.keys, &start, &end));
+        self.ranges.push((start, end));
+    }
+
+    /// For the replica, which first compares these.
+    #[inline]
+    pub fn outline(&self) -> &Outline {
+        &self.outline
     }
 
     #[inline]
@@ -88,10 +109,7 @@ impl Locks {
     /// The ranges, in the order in which they were added. They may overlap each other.
     #[inline]
     pub fn ranges(&self) -> impl ExactSizeIterator<Item = KeyRange<'_>> {
-        self.ranges.iter().map(|(start, end)| KeyRange {
-            start: &self.keys[start.clone()],
-            end: (!end.is_empty()).then(|| &self.keys[end.clone()]),
-        })
+        self.ranges.iter().map(|(start, end)| range_in(&self.keys, start, end))
     }
 
     pub fn conflicts_with(&self, other: &Locks) -> bool {
@@ -102,6 +120,7 @@ impl Locks {
     pub fn clear(&mut self) {
         self.keys.clear();
         self.ranges.clear();
+        self.outline.clear();
         self.is_estimate = false;
     }
 
@@ -113,7 +132,7 @@ impl Locks {
     }
 
     /// Whether a state machine may add more keys than the command needs, as it would by not validating
-    /// the command. The replica asks again for the exact keys if these meet a lock.
+    /// the command. The replica asks again for the exact keys if these may meet a lock.
     #[inline]
     pub fn is_estimate(&self) -> bool {
         self.is_estimate
@@ -131,6 +150,11 @@ impl Locks {
     pub fn set_format(&mut self, format: LogFormat) {
         self.format = Some(format);
     }
+}
+
+#[inline]
+fn range_in<'a>(keys: &'a [u8], start: &Range<usize>, end: &Range<usize>) -> KeyRange<'a> {
+    KeyRange { start: &keys[start.clone()], end: (!end.is_empty()).then(|| &keys[end.clone()]) }
 }
 
 #[cfg(test)]

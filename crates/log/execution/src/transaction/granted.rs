@@ -1,8 +1,8 @@
-//! The locks that one partition has granted.
+//! The locks that one partition has granted, in the order of their keys.
 //!
-//! Every write beside a transaction looks here, and most transactions are granted their locks at
-//! once. Granted locks never overlap, so a sorted list can find them, with far fewer comparisons of
-//! keys than an [interval tree](super::interval_tree) needs.
+//! A command looks here if the [filter](super::filter) cannot rule out a conflict. Granted locks never
+//! overlap, so a sorted list can find them, with far fewer comparisons of keys than an
+//! [interval tree](super::interval_tree) needs.
 
 use gridlog_machine::{KeyRange, Locks};
 use smallvec::SmallVec;
@@ -20,15 +20,10 @@ const LONGEST_RUN: usize = 32;
 pub(super) struct Granted(Vec<Vec<(Interval, Owner)>>);
 
 impl Granted {
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// The caller has just found that no lock overlaps it, which has checked its neighbours.
     pub fn insert(&mut self, interval: &Interval, owner: Owner) {
+        interval.check();
         debug_assert!(!self.overlaps(interval.range()), "locks are exclusive");
-        let (index, before) = self.unchecked_point(|start| start < interval.start());
+        let (index, before) = self.partition_point(|start| start < interval.start());
         let Some(run) = self.0.get_mut(index) else {
             return self.0.push(vec![(interval.clone(), owner)]);
         };
@@ -72,21 +67,13 @@ impl Granted {
     /// does, that is the first run.
     #[inline]
     fn partition_point(&self, is_before: impl Fn(&[u8]) -> bool) -> (usize, usize) {
-        let (index, before) = self.unchecked_point(is_before);
-        // A search that an altered key has misled ends next to that key.
-        if let Some(run) = self.0.get(index) {
-            let next = run.get(before).or_else(|| self.0.get(index + 1)?.first());
-            run[..before].last().inspect(|(held, _)| held.check());
-            next.inspect(|(held, _)| held.check());
-        }
-        (index, before)
-    }
-
-    #[inline]
-    fn unchecked_point(&self, is_before: impl Fn(&[u8]) -> bool) -> (usize, usize) {
         let Some((_, later)) = self.0.split_first() else { return (0, 0) };
         let index = later.partition_point(|run| is_before(run[0].0.start()));
-        (index, self.0[index].partition_point(|(held, _)| is_before(held.start())))
+        let before = self.0[index].partition_point(|(held, _)| is_before(held.start()));
+        // A search that an altered key has misled ends next to that key.
+        let neighbours = self.0[index..].iter().flatten().skip(before.saturating_sub(1)).take(2);
+        neighbours.for_each(|(held, _)| held.check());
+        (index, before)
     }
 }
 
@@ -150,7 +137,7 @@ mod tests {
             let all = granted.owners(KeyRange { start: &[], end: None });
             assert!(all.eq(held.iter().rev().copied().map(owner)));
         }
-        assert!(granted.is_empty());
+        assert!(granted.0.is_empty());
     }
 
     #[test]

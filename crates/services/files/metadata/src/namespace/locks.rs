@@ -57,17 +57,14 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
     }
 }
 
-/// Adds the keys of a usual write for one partition without validating it. Returns false for any other.
+/// Estimates the keys of a usual write for one partition without validating it. Returns false for any other.
 fn estimate(command: &[u8], locks: &mut Locks) -> bool {
     use OperationHeader::*;
-    let mut add =
-        |path, suffix| locks.add_up_to_suffix_with(|key| append_encoded(path, key), &[suffix]);
+    let mut add = |path| locks.estimate_subtree(path, b'/');
     match OperationHeader::of(command).map(|(header, _)| header) {
-        Some(Mkdir(path) | Create(path) | Delete(path)) => add(path, AFTER_SUBTREE),
-        Some(Rename(from, to)) => [from, to].into_iter().for_each(|path| add(path, AFTER_SUBTREE)),
-        Some(SetAttr(path) | LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path)) => {
-            add(path, SEPARATOR)
-        }
+        Some(Mkdir(path) | Create(path) | Delete(path) | SetAttr(path)) => add(path),
+        Some(LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path)) => add(path),
+        Some(Rename(from, to)) => [from, to].into_iter().for_each(add),
         _ => return false,
     }
     true
