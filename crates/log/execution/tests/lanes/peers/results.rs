@@ -3,11 +3,13 @@
 use std::cell::Cell;
 use std::io;
 
-use gridlog_execution::lane_of;
+use gridlog_execution::{Snapshot, lane_of};
 use gridlog_protocol::wire::frontend::Refusal;
-use gridlog_protocol::{Moment, PartitionId, StateMachine};
+use gridlog_protocol::wire::value::Broadcast;
+use gridlog_protocol::{ClientId, Moment, PartitionId, Seq, StateMachine};
 
 use super::world::{Replica, World};
+use crate::harness::OWNER;
 
 const A: PartitionId = PartitionId(1);
 const B: PartitionId = PartitionId(2);
@@ -89,4 +91,23 @@ fn one_wrong_result_in_a_busy_partition_shows_in_every_later_hash() {
     }
     assert_eq!(faulty.hashes.len(), 4);
     assert!(faulty.hashes.iter().all(|(slot, hash)| it.replicas[0].hashes[slot] != *hash));
+}
+
+/// A write that fails leaves its partition empty, and each replica frees that at a time of its own.
+#[test]
+fn hashes_agree_while_results_and_their_partitions_are_freed() {
+    let mut it = World::<gridlog_kv::Store>::new(&[1, 2, 3]);
+    let tags = Vec::from_iter((1..=8).map(|id| it.send(&[PartitionId(id)], b"no command")));
+    it.tick(0);
+    let collected = Broadcast::Renew { principal: OWNER, client: ClientId(1), floor: Seq(99) };
+    it.batch.push_broadcast(&collected);
+    for step in 0..30 {
+        it.tick(100);
+        it.replicas[1].restart();
+        assert!(it.agreed(tags[step % 8]).is_some());
+    }
+    let disk = it.replicas[2].save();
+    let snapshots =
+        disk.files.values().map(|it| Snapshot::<gridlog_kv::Store>::read_from(&mut &it[..]));
+    assert_eq!(snapshots.filter(|it| it.as_ref().unwrap().is_blank()).count(), 8);
 }
