@@ -25,3 +25,32 @@ makes its log as it goes, from the load generator's requests and the client libr
 rounds of 1 ms, 30,000 sessions, 12 partitions on 3 lanes, and votes that are logged 4 ms after they are cast.
 
 It overstates two things. Its one replica answers every write and every logged read, where a real one answers a third.
+
+At the start a write of the mix took 19,900 instructions there, a crossing rename about 77,000, and a read 4,200. Looking up sessions was a sixth of the writes' time,
+though only 1% of their instructions: each lane has its own table of 4 MiB, and the store's pages push that out of the cache.
+
+## Stored results and sessions
+
+With 30,000 sessions nearly every window has one result. That now lies in the window itself, which saves an allocation and a cache miss for each write and each sweep.
+
+Sessions are prefetched for commands, votes, renewals and sweeps. The first try looked each one up in a short loop, and still spent 5% of the writes' time there: a lookup compares the key, and so
+waits for the very line that it is to prefetch. The standard table offers no address without that. A `Guess` is a key that equals whichever entry the table offers first.
+
+In format 6 the state hash takes a running sum of results, which is never reset, and lies in the partition's snapshot and in its vacancy. A snapshot whose sum is zero keeps the header of format 5, so a mixed cluster
+can still copy state both ways. The sum sees a wrong result for good, where the old hash forgot it with the result. It does not see a result that a faulty load drops, until a retry runs again.
+
+## Locks
+
+Some rename is nearly always open, so every write looked for its key among about 90 sorted locks. That took 1,600 instructions, and each end of a rename searched six times.
+
+| Try | A plain write's look | Verdict |
+| --- | --- | --- |
+| At the start | 1,600 | |
+| A sum of words in place of XXH3 for the two neighbours, and keys built 16 bytes at a time | 1,210 | Kept. The guess had been 780 |
+| A Bloom filter of each key and the keys above it, as first written | 1,080 | Hashing took 65 instructions a level, and the compiler made vectors of the probes' shifts |
+| The same with a fixed array, and one bit tested first | 940 | Kept. It saves more time than instructions, since its loads do not wait for each other |
+| A crit-bit tree | Not built | Hostile keys make it thousands of levels deep |
+| No probes for the keys above, if all locks are of files | Not built, about 400 | A misrouted write below such a lock waits today, so it changes results |
+
+The filter keeps what the prototype's pairs gained on locks, and has none of their faults, because it decides nothing. A transaction is in the lock queue as before, with its share, its checksum and its snapshot.
+Its locks are sorted only when the filter cannot rule out a conflict. A first form flipped one of a mark's four bits to tell "above" from "below", and raised false alarms for 8% of writes. With another word for that it is 0.14%.

@@ -4,8 +4,11 @@
 # Builds target/optimized/gridlog with profile-guided optimization. It builds a program that counts
 # its branches, runs local clusters of that under load, and builds again with the counts.
 #
+# On x86-64 the program is for x86-64-v3, which has AVX2. It is marked so, and on an older processor the
+# C library refuses to start it, with the message "CPU ISA level is lower than required".
+#
 # It needs an llvm-profdata of the compiler's own LLVM version: `rustup component add llvm-tools`, or
-# Debian's llvm-N, where `rustc -vV` gives N. TMPDIR must be on a real disk.
+# Debian's llvm-N, where `rustc -vV` gives N. It also needs the GNU linker. TMPDIR must be on a real disk.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 host=$(rustc --print host-tuple)
@@ -18,9 +21,15 @@ profdata=$(command -v "$(rustc --print sysroot)/lib/rustlib/$host/bin/llvm-profd
 export GRIDLOG=target/optimized/counting/$host/release/gridlog
 source scripts/cluster.sh
 
+# Only the GNU linker can write that mark. A check in `main` could come too late.
+for_processor=
+[[ $host != x86_64-*-gnu ]] || for_processor="-Ctarget-cpu=x86-64-v3 -Clinker-features=-lld -Clink-arg=-Wl,-z,x86-64-v3"
+# Both builds need the same code units, or the counts would not fit the functions.
+export CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1
+
 # build FOLDER FLAG. Naming the target keeps the flag away from build scripts.
 build() {
-  RUSTFLAGS="${RUSTFLAGS:-} $2" cargo build --release --locked --bin gridlog --target "$host" --target-dir "target/optimized/$1"
+  RUSTFLAGS="${RUSTFLAGS:-} $for_processor $2" cargo build --release --locked --bin gridlog --target "$host" --target-dir "target/optimized/$1"
 }
 
 # train WORKLOAD RATE [FLAGS]. A rate that does not hold still gives good counts.

@@ -4,6 +4,7 @@
 # Makes a release in FOLDER, which is target/dist by default: an archive of the stripped program with
 # its completions, systemd units and manual, the Python client's wheel, and their checksums.
 # It needs strip, and Python with pip. Set GRIDLOG to pack a program that is already built.
+# Set GRIDLOG_V3 to the program of scripts/optimize.sh to make a second archive, for x86-64-v3.
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
 dist=$(realpath -m "${1:-$root/target/dist}")
@@ -29,7 +30,16 @@ cp -r "$root"/{README.md,CHANGELOG.md,CONTRIBUTING.md,LICENSE,docs,deploy,proto,
 install -D -t "$top/share/doc/gridlog/scripts" "$root/scripts/from-hdfs.py"
 
 mkdir -p "$scratch/made" "$scratch/python"
-tar -czf "$scratch/made/$name.tar.gz" --sort=name --owner=0 --group=0 --numeric-owner -C "$scratch" "$name"
+pack() { tar -czf "$scratch/made/$1.tar.gz" --sort=name --owner=0 --group=0 --numeric-owner -C "$scratch" "$name"; }
+pack "$name"
+if [ -n "${GRIDLOG_V3:-}" ]; then
+    if [ "$("$GRIDLOG_V3" --version)" != "$("$GRIDLOG" --version)" ] || [[ $(readelf --notes "$GRIDLOG_V3") != *x86-64-v3* ]]; then
+        echo "$GRIDLOG_V3 is not this version's program for x86-64-v3. Run scripts/optimize.sh." >&2
+        exit 1
+    fi
+    strip -o "$top/bin/gridlog" "$GRIDLOG_V3"
+    pack "$name-v3"
+fi
 # A build leaves files beside its source, so it gets a copy.
 cp -r "$root"/clients/python/{gridlog,pyproject.toml,README.md} "$root/LICENSE" "$scratch/python"
 python3 -m pip wheel --quiet --no-deps --wheel-dir "$scratch/made" "$scratch/python"
