@@ -1,5 +1,6 @@
 //! A session's ID as the key of a hash table, which is checked whenever a lookup meets it.
 
+use std::borrow::Borrow;
 use std::hash::{Hash, Hasher};
 
 use gridlog_protocol::{ClientId, alteration};
@@ -11,13 +12,48 @@ use serde::{Deserialize, Serialize};
 #[serde(from = "ClientId", into = "ClientId")]
 pub(super) struct Key {
     pub client: ClientId,
-    complement: u64,
+    complement: Guess,
+}
+
+/// Looks an ID up for a prefetch. It equals whichever key the table offers first, which is nearly always the
+/// right one. Comparing them would wait for the very memory that is to be prefetched.
+///
+/// It holds the complement of the ID, so that a key can lend it.
+#[derive(Clone, Copy, Debug, Eq)]
+pub(super) struct Guess(u64);
+
+impl From<ClientId> for Guess {
+    #[inline]
+    fn from(client: ClientId) -> Guess {
+        Guess(!client.0)
+    }
+}
+
+impl PartialEq for Guess {
+    #[inline]
+    fn eq(&self, _: &Guess) -> bool {
+        true
+    }
+}
+
+impl Hash for Guess {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        ClientId(!self.0).hash(state);
+    }
+}
+
+impl Borrow<Guess> for Key {
+    #[inline]
+    fn borrow(&self) -> &Guess {
+        &self.complement
+    }
 }
 
 impl From<ClientId> for Key {
     #[inline]
     fn from(client: ClientId) -> Key {
-        Key { client, complement: !client.0 }
+        Key { client, complement: client.into() }
     }
 }
 
@@ -31,7 +67,7 @@ impl PartialEq for Key {
     #[inline]
     fn eq(&self, other: &Key) -> bool {
         let is_same = self.client == other.client;
-        if is_same != (self.complement == other.complement) {
+        if is_same != (self.complement.0 == other.complement.0) {
             alteration::report("a session's ID does not match its copy");
         }
         is_same
