@@ -15,6 +15,8 @@ pub struct Measurement {
     pub clients: Box<ClientMemory>,
     /// The memory reports for this shard that were in the log at that point.
     pub logged: ShardMemory,
+    /// Whether the replica should report its limit however large that is, to make room for more transactions.
+    pub wants_limit: bool,
 }
 
 /// The memory that one or more lanes hold on behalf of clients.

@@ -86,6 +86,9 @@ pub const MAX_OVERSIZE_FOOTPRINT_BYTES: u64 = 34 << 20;
 pub const OVERSIZE_RANKING_MS: u64 = 2000;
 /// For transactions, a larger memory limit counts as this one. Replicas need not report such a limit.
 pub const LARGEST_COUNTED_LIMIT_BYTES: u64 = 1 << 30;
+/// From format 6 on, the allowance follows a limit up to this one, once every replica of the shard has
+/// reported its own. That lasts for about 230,000 renames a second.
+pub const LARGEST_ALLOWANCE_LIMIT_BYTES: u64 = 16 << 30;
 /// The growth that votes bring is paced like bulk commands under this fraction of the limit. A vote
 /// may be logged a whole timeout after the target has stated that it has room.
 pub const VOTE_GROWTH_DIVISOR: u64 = 4;
@@ -161,6 +164,7 @@ mod tests {
         assert_eq!((FOOTPRINT_ALLOWANCE_DIVISOR, TRANSACTION_TIMEOUT_MS), (2, 1000), "{ADVICE}");
         let most = (MAX_OVERSIZE_FOOTPRINT_BYTES, LARGEST_COUNTED_LIMIT_BYTES);
         assert_eq!(most, (35_651_584, 1 << 30), "{ADVICE}");
+        assert_eq!(LARGEST_ALLOWANCE_LIMIT_BYTES, 16 << 30, "{ADVICE}");
         assert_eq!((FOOTPRINT_ALLOWANCE_TRIPS, OVERSIZE_RANKING_MS), (12, 2000), "{ADVICE}");
         let growth = (VOTE_GROWTH_DIVISOR, VOTE_GROWTH_TRIP_MS, REMEMBERED_GROWTH_VOTES);
         assert_eq!(growth, (4, 250, 1024), "{ADVICE}");

@@ -62,6 +62,7 @@ impl<S: StateMachine> Lane<S> {
                 sessions: self.global.sessions.summary(self.config.me),
             }),
             logged: self.global.memory(self.config.shard).cloned().unwrap_or_default(),
+            wants_limit: self.global.wants_every_limit(),
         }
     }
 

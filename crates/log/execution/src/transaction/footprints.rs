@@ -22,9 +22,9 @@ use gridlog_machine::Participants;
 use gridlog_machine::checked::CheckedMap;
 use gridlog_protocol::log_format::{
     FOOTPRINT_ALLOWANCE_DIVISOR, FOOTPRINT_ALLOWANCE_TRIPS, FOOTPRINT_POOL_DIVISOR,
-    LARGE_FOOTPRINT_BYTES, LEAST_FOOTPRINT_POOL_BYTES, MAX_OVERSIZE_FOOTPRINT_BYTES,
-    PARTICIPANT_PARTITION_BYTES, QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES,
-    TRANSACTION_TIMEOUT_MS,
+    LARGE_FOOTPRINT_BYTES, LARGEST_COUNTED_LIMIT_BYTES, LEAST_FOOTPRINT_POOL_BYTES,
+    MAX_OVERSIZE_FOOTPRINT_BYTES, PARTICIPANT_PARTITION_BYTES, QUEUED_COMMAND_BYTES,
+    QUEUED_PARTICIPANT_BYTES, TRANSACTION_TIMEOUT_MS,
 };
 use gridlog_protocol::{PartitionId, Placement, Position, Principal, ShardId};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,13 @@ pub(crate) struct Claim<'a> {
     pub command_bytes: usize,
     /// For each participant. See [`gridlog_machine::StateMachine::extra_footprint`].
     pub extra_bytes: usize,
+}
+
+/// A shard's memory limit, as it counts for the size of the pool and of the allowance.
+#[derive(Clone, Copy)]
+pub(crate) struct CountedLimits {
+    pub pool_bytes: u64,
+    pub allowance_bytes: u64,
 }
 
 /// What the ledger has made of a [`Claim`].
@@ -113,7 +120,7 @@ impl Footprints {
         claim: &Claim<'_>,
         shard: ShardId,
         placement: &Placement,
-        limit_bytes: impl Fn(ShardId) -> u64,
+        limits_of: impl Fn(ShardId) -> CountedLimits,
     ) -> Admission {
         let &Claim { position, log_ms, tenant, participants, command_bytes, extra_bytes } = claim;
         let each = bytes_per_participant(participants.len(), command_bytes) as u64;
@@ -131,10 +138,13 @@ impl Footprints {
             // The extra bytes may make a transaction run alone, but must not keep it from ever running.
             let with_extra = count * (each + extra_bytes as u64);
             let bytes = with_extra.min(pool.most_oversize_bytes()).max(count * each);
-            let size = pool.size_bytes(limit_bytes(pair[0]).min(limit_bytes(pair[1])));
+            let held = limits_of(pair[0]);
+            let followed = if pair[1] == pair[0] { held } else { limits_of(pair[1]) };
+            let size = pool.size_bytes(held.allowance_bytes.min(followed.allowance_bytes));
             if !claim.is_large() && pool.draw(bytes, size) {
                 continue;
             }
+            let size = pool.size_bytes(held.pool_bytes.min(followed.pool_bytes));
             let is_widest = || {
                 let own = self.undecided.values().filter(|it| it.tenant == tenant);
                 own.flat_map(|it| &it.charges).all(|it| it.0 != pair || it.1 < bytes)
@@ -167,6 +177,13 @@ impl Footprints {
     /// The abort that takes a transaction out of the ledger, if it is there.
     pub fn release(&self, transaction: Position) -> Option<Submission> {
         self.undecided.get(&transaction).map(|it| Submission::abort(&it.participants, transaction))
+    }
+
+    /// Whether half of the allowance of a shard that has reported no limit is spent.
+    pub fn wants_larger_allowance(&self) -> bool {
+        let allowance_bytes =
+            LARGEST_COUNTED_LIMIT_BYTES / FOOTPRINT_POOL_DIVISOR / FOOTPRINT_ALLOWANCE_DIVISOR;
+        self.pools.values().any(|pool| pool.drawn_bytes > allowance_bytes / 2)
     }
 
     pub fn are_intact(&self) -> bool {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use gridlog_execution::{GlobalState, Lane, Snapshot, Submission};
 use gridlog_machine::MAX_LATER_VOTES;
-use gridlog_protocol::log_format::{MAX_OVERSIZE_FOOTPRINT_BYTES, TRANSACTION_TIMEOUT_MS};
+use gridlog_protocol::log_format::{
+    LARGEST_COUNTED_LIMIT_BYTES, MAX_OVERSIZE_FOOTPRINT_BYTES, TRANSACTION_TIMEOUT_MS,
+};
 use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::value::{Body, Broadcast, Value};
@@ -21,15 +23,14 @@ type Tenant = (Principal, ClientId);
 
 fn limited(shards: u16, lanes: usize) -> Cluster<Scripted> {
     let mut cluster = Cluster::new(shards, lanes);
-    report_limits(&mut cluster);
+    report_limits(&mut cluster, LIMIT_BYTES);
     cluster
 }
 
-fn report_limits(cluster: &mut Cluster<Scripted>) {
+fn report_limits(cluster: &mut Cluster<Scripted>, limit_bytes: u64) {
     for shard in cluster.membership.shards() {
         let (replica, restriction) = (replica_of(shard), Restriction::None);
-        let report =
-            MemoryReport { shard, replica, measured_ms: 0, limit_bytes: LIMIT_BYTES, restriction };
+        let report = MemoryReport { shard, replica, measured_ms: 0, limit_bytes, restriction };
         cluster.add_broadcast(Broadcast::Memory(&codec::encode(&report)));
     }
     cluster.tick(0);
@@ -135,6 +136,25 @@ fn small_transactions_are_bounded_for_as_long_as_no_vote_or_abort_is_logged() {
         admitted(&cluster, &tags)
     });
     assert_eq!(counts[0], counts[1]);
+}
+
+#[test]
+fn a_shard_that_spends_much_of_its_allowance_gets_one_that_follows_its_limit() {
+    let in_unreported_allowance = LARGEST_COUNTED_LIMIT_BYTES / 16 / SMALL_BYTES;
+    let (mut cluster, mut seq) = (Cluster::<Scripted>::new(1, 2), 1);
+    let tenant = tenant(&mut cluster, 1);
+    let mut trips_of = |cluster: &mut Cluster<_>, count| {
+        seq += count;
+        send_small(cluster, tenant, seq - count..seq, &mut (1..u16::MAX).cycle());
+        cluster.settle()
+    };
+    assert_eq!(trips_of(&mut cluster, in_unreported_allowance / 4), 1);
+    assert!(!cluster.lanes[0].measure().wants_limit);
+    assert_eq!(trips_of(&mut cluster, in_unreported_allowance / 2), 1);
+    assert!(cluster.lanes.iter().all(|lane| lane.measure().wants_limit));
+    report_limits(&mut cluster, 4 * LARGEST_COUNTED_LIMIT_BYTES);
+    let trips = [(); 3].map(|()| trips_of(&mut cluster, in_unreported_allowance * 3 / 2));
+    assert_eq!(trips, [1, 1, 2]);
 }
 
 #[test]
@@ -371,7 +391,7 @@ fn a_journal_of_format_2_is_replayed_without_the_limit() {
     let mut cluster = Cluster::new(1, 1);
     let old = GlobalState::genesis(&cluster.membership).under_format_2();
     cluster.lanes = lanes(ShardId(0), 1, &old);
-    report_limits(&mut cluster);
+    report_limits(&mut cluster, LIMIT_BYTES);
     let tenant = tenant(&mut cluster, 1);
     let tags = [1, 2, 3].map(|seq| send(&mut cluster, tenant, seq, 1..=120, 255 << 10));
     cluster.settle();

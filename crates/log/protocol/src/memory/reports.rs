@@ -59,6 +59,12 @@ impl ShardMemory {
         self.reports().map(|report| report.limit_bytes).min()
     }
 
+    /// The same, but only once every replica has reported.
+    pub fn agreed_limit_bytes(&self) -> Option<u64> {
+        // `None` is the least of all.
+        self.replicas.values().map(|it| it.as_ref().map(|report| report.limit_bytes)).min()?
+    }
+
     /// Applies a report that was logged at the log time `now_ms`.
     pub fn apply(&mut self, report: MemoryReport, now_ms: u64) {
         let Some(newest) = self.replicas.get_mut(&report.replica) else { return };

@@ -114,3 +114,17 @@ fn a_reservation_beyond_the_limit_stops_its_account_and_no_small_one() {
     let restriction = usage.restriction(LIMIT, &Restriction::None);
     assert_eq!([0, 1].map(|id| restriction.stops(PartitionId(id))), [true, false]);
 }
+
+#[test]
+fn a_limit_is_agreed_only_while_every_replica_has_reported_one() {
+    let mut memory = ShardMemory::default();
+    memory.set_replicas([NodeId(1), NodeId(2)].into_iter());
+    let agreed = [(1, 9), (2, 7)].map(|(replica, limit_bytes)| {
+        let (shard, replica, restriction) = (ShardId(0), NodeId(replica), Restriction::None);
+        memory.apply(MemoryReport { shard, replica, measured_ms: 0, limit_bytes, restriction }, 0);
+        memory.agreed_limit_bytes()
+    });
+    assert_eq!(agreed, [None, Some(7)]);
+    memory.set_replicas([NodeId(1), NodeId(3)].into_iter());
+    assert_eq!(memory.agreed_limit_bytes(), None);
+}

@@ -44,7 +44,7 @@ impl MemoryReporter {
             self.state = State::Settled;
         }
         match &self.state {
-            State::Settled if !is_news(&current, logged) => return None,
+            State::Settled if !is_news(&current, measurement) => return None,
             State::Sent(sent) if sent.restriction == current.restriction => {
                 if cx.now < self.next_retry {
                     return None;
@@ -87,12 +87,15 @@ pub(crate) fn shard_limit_bytes(logged: &ShardMemory, cx: &Context) -> u64 {
 }
 
 /// Whether `current` must be submitted, because the logged report is missing, wrong or getting old.
-fn is_news(current: &MemoryReport, logged: &ShardMemory) -> bool {
+fn is_news(current: &MemoryReport, measurement: &Measurement) -> bool {
+    let logged = &measurement.logged;
     let is_anything_stopped =
         current.restriction != Restriction::None || *logged.in_force() != Restriction::None;
     let Some(own) = logged.report_of(current.replica) else {
         // A small limit must be logged in advance, since one burst of imports could exceed it.
-        return is_anything_stopped || Budget { state_bytes: current.limit_bytes }.is_small();
+        return is_anything_stopped
+            || measurement.wants_limit
+            || Budget { state_bytes: current.limit_bytes }.is_small();
     };
     own.restriction != current.restriction
         || own.limit_bytes != current.limit_bytes

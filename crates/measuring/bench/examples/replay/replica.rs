@@ -9,10 +9,11 @@ use gridlog_execution::{
     GlobalState, Lane, LaneConfig, Output, RecordIndex, SlotIndex, Submission,
 };
 use gridlog_metadata::Namespace;
+use gridlog_protocol::memory::{MemoryReport, Restriction};
 use gridlog_protocol::wire::builder::BatchBuilder;
 use gridlog_protocol::wire::message::Replies;
-use gridlog_protocol::wire::value::{Body, Stamp, Value};
-use gridlog_protocol::{Membership, NodeId, ShardId, Slot, Time};
+use gridlog_protocol::wire::value::{Body, Broadcast, Stamp, Value};
+use gridlog_protocol::{Membership, NodeId, ShardId, Slot, Time, codec};
 use rustix::time::{ClockId, clock_gettime};
 
 pub const SHARD: ShardId = ShardId(0);
@@ -20,6 +21,7 @@ pub const SHARD: ShardId = ShardId(0);
 pub const ROUND_NS: u64 = 1_000_000;
 /// A vote is logged this many rounds after it was cast.
 const TRIP_ROUNDS: usize = 4;
+const MEMORY_LIMIT_BYTES: u64 = 64 << 30;
 /// A replica answers reads in pieces of this many.
 const PIECE_READS: usize = 128;
 
@@ -56,7 +58,15 @@ impl Replica {
         };
         let (lanes, slot) = ((0..count).map(lane).collect(), membership.since);
         let submitted = vec![Vec::new(); TRIP_ROUNDS].into();
-        let (batch, queries, spent) = Default::default();
+        let (queries, spent) = Default::default();
+        let mut batch = BatchBuilder::default();
+        // Replicas report their limits once they have run many transactions.
+        for replica in membership.replicas_of(SHARD) {
+            let (limit_bytes, restriction) = (MEMORY_LIMIT_BYTES, Restriction::None);
+            let report =
+                MemoryReport { shard: SHARD, replica, measured_ms: 0, limit_bytes, restriction };
+            batch.push_broadcast(&Broadcast::Memory(&codec::encode(&report)));
+        }
         Ok(Replica { me, membership, batch, queries, spent, lanes, submitted, slot, clock_ns })
     }
 
