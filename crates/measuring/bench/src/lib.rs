@@ -9,7 +9,8 @@ mod command;
 mod floor;
 mod generator;
 mod load;
-mod namespace;
+#[doc(hidden)]
+pub mod namespace;
 mod observe;
 mod part;
 mod random;
@@ -19,7 +20,8 @@ mod schedule;
 mod search;
 pub mod streams;
 mod tally;
-mod traffic;
+#[doc(hidden)]
+pub mod traffic;
 pub mod workload;
 
 use std::time::{Duration, SystemTime};
