@@ -5,6 +5,7 @@
 //! followed by its [`DirectoryId`], which differs between replicas and is no part of the logical contents.
 
 use std::fmt;
+use std::ops::Range;
 
 use gridlog_machine::codec;
 use serde::de::{self, SeqAccess};
@@ -12,11 +13,15 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
 
+use super::numbers::{Reader, Writer, append_number};
 use super::{DirectoryId, EntryId, StoredDetails, Usage};
 use crate::api::{Attributes, Flags, Kind, Lease, MAX_NUMBER, MOST_FIELDS, next};
 
 /// Without details: two flags, three 32-bit numbers and eight 64-bit ones, as varints.
 const MAX_PACKED_BYTES: usize = 2 + 3 * 5 + 8 * 10;
+/// A record that is longer than this, with a word to spare, is packed on the heap.
+const SHORT_BYTES: usize = 128;
+const _: () = assert!(MAX_PACKED_BYTES + 3 * size_of::<u64>() <= SHORT_BYTES);
 const DIRECTORY_ID_BYTES: usize = size_of::<u32>();
 /// What a date takes until the year 2109. An import may give a shorter one.
 const DATE_BYTES: usize = 6;
@@ -54,6 +59,15 @@ pub struct Grant {
     pub ends_ms: u64,
     /// Never zero, so a record of format 3 ends in a zero byte only if it has no grant.
     pub term_ms: u64,
+}
+
+impl Grant {
+    /// Log time is rounded down, so a lease lives through its last millisecond, lest it be short.
+    #[inline]
+    fn lease(self, log_ms: u64) -> Option<Lease> {
+        let remaining_ms = self.ends_ms.checked_sub(log_ms)?.min(self.term_ms);
+        Some(Lease { token: self.token, remaining_ms })
+    }
 }
 
 impl Record {
@@ -99,17 +113,13 @@ impl Record {
         Usage { names: u64::from(!self.is_placeholder()), bytes: self.size }
     }
 
-    /// Log time is rounded down, so a lease lives through its last millisecond, lest it be short.
+    #[inline]
     pub fn live_grant(&self, log_ms: u64) -> Option<Grant> {
-        self.grant.filter(|grant| log_ms <= grant.ends_ms)
+        self.grant.filter(|grant| grant.lease(log_ms).is_some())
     }
 
     pub fn attributes(&self, log_ms: u64) -> Attributes {
-        let lease = self.live_grant(log_ms).map(|grant| Lease {
-            token: grant.token,
-            remaining_ms: (grant.ends_ms - log_ms).min(grant.term_ms),
-        });
-        Attributes { lease, ..self.head() }
+        Attributes { lease: self.grant.and_then(|grant| grant.lease(log_ms)), ..self.head() }
     }
 
     #[inline]
@@ -137,26 +147,68 @@ impl Record {
             })
     }
 
-    /// `contents` is given exactly for a directory.
+    /// Gives the record's encoding, and then `contents`, which is given exactly for a directory.
+    #[inline(always)]
     pub fn pack<'a>(
         &self,
         contents: Option<DirectoryId>,
         buffer: &'a mut PackBuffer,
     ) -> Packed<'a> {
         assert_eq!(contents.is_some(), self.kind == Kind::Directory);
-        if self.details.encoded().is_some() {
-            buffer.long.clear();
-            codec::append(self, &mut buffer.long);
-            buffer.long.extend(contents.iter().flat_map(|DirectoryId(id)| id.to_le_bytes()));
-            return Packed(&buffer.long);
+        let details = self.details.encoded();
+        if self.is_format_3 {
+            return self.pack_on_heap(contents, &mut buffer.long);
         }
-        let mut length = postcard::to_slice(self, &mut buffer.short).expect("it fits").len();
-        if let Some(DirectoryId(id)) = contents {
-            buffer.short[length..][..DIRECTORY_ID_BYTES].copy_from_slice(&id.to_le_bytes());
-            length += DIRECTORY_ID_BYTES;
+        let since_id = self.version.wrapping_sub(self.id);
+        let since_mtime = zigzag(self.ctime_ms.wrapping_sub(self.mtime_ms));
+        let flag = |flag: u8, is_set: bool| flag * u8::from(is_set);
+        buffer.short[0] = self.kind as u8
+            | Flags::FORMAT_4
+            | flag(Flags::GROUP, self.group != 0)
+            | flag(Flags::VERSION, since_id != 0)
+            | flag(Flags::CTIME, since_mtime != 0)
+            | flag(Flags::LEASE, self.grant.is_some())
+            | flag(Flags::DETAILS, details.is_some());
+        let mut to = Writer { bytes: &mut buffer.short, at: 1 };
+        to.number(self.id);
+        to.number(self.size | self.moved_at);
+        to.number(self.mode.into());
+        to.number(self.owner.into());
+        to.number_unless_zero(self.group.into());
+        to.number(self.mtime_ms);
+        to.number_unless_zero(since_id);
+        to.number_unless_zero(since_mtime);
+        if let Some(Grant { token, ends_ms, term_ms }) = self.grant {
+            to.number(token);
+            to.number(ends_ms);
+            to.number(term_ms);
         }
+        if let Some(details) = details {
+            to.number(details.len() as u64);
+            if to.at + details.len() + DIRECTORY_ID_BYTES > SHORT_BYTES {
+                return self.pack_on_heap(contents, &mut buffer.long);
+            }
+            to.copy(details);
+        }
+        contents.iter().for_each(|DirectoryId(id)| to.copy(&id.to_le_bytes()));
+        let length = to.at;
         Packed(&buffer.short[..length])
     }
+
+    #[inline(never)]
+    fn pack_on_heap<'a>(&self, contents: Option<DirectoryId>, to: &'a mut Vec<u8>) -> Packed<'a> {
+        to.clear();
+        to.reserve(SHORT_BYTES + self.details.encoded().map_or(0, <[u8]>::len));
+        codec::append(self, to);
+        to.extend(contents.iter().flat_map(|DirectoryId(id)| id.to_le_bytes()));
+        Packed(to)
+    }
+}
+
+/// How the codec encodes a signed number.
+#[inline]
+fn zigzag(difference: u64) -> u64 {
+    difference << 1 ^ (difference.cast_signed() >> 63).cast_unsigned()
 }
 
 impl Serialize for Record {
@@ -222,12 +274,12 @@ impl<'a> de::Visitor<'a> for RecordVisitor {
 }
 
 pub struct PackBuffer {
-    short: [u8; MAX_PACKED_BYTES + DIRECTORY_ID_BYTES],
-    /// For a record that has details.
+    short: [u8; SHORT_BYTES],
     long: Vec<u8>,
 }
 
 impl Default for PackBuffer {
+    #[inline]
     fn default() -> Self {
         PackBuffer { short: [0; _], long: Vec::new() }
     }
@@ -274,6 +326,11 @@ fn skip_numbers(mut count: u32, bytes: &[u8]) -> Option<usize> {
     None
 }
 
+#[inline(always)]
+fn read_grant(from: &mut Reader<'_>) -> Grant {
+    Grant { token: from.number(), ends_ms: from.number(), term_ms: from.number() }
+}
+
 const WHOLE: &str = "only whole records are packed";
 
 /// A record as it lies in a page.
@@ -282,6 +339,54 @@ pub struct Packed<'a>(pub &'a [u8]);
 
 impl<'a> Packed<'a> {
     pub fn unpack(self) -> Record {
+        self.unpack_in_line()
+    }
+
+    /// Gives what decoding [`logical`](Self::logical) would.
+    #[inline(always)]
+    pub(super) fn unpack_in_line(self) -> Record {
+        if self.is_format_3() {
+            return self.decode();
+        }
+        let (flags, mut from) = (self.flags(), Reader { bytes: self.0, at: 1 });
+        let kind = match flags.0 & Flags::KIND {
+            0 => Kind::File,
+            1 => Kind::Directory,
+            _ => Kind::Symlink,
+        };
+        let (id, size) = (from.number(), from.number());
+        let (mode, owner) = (from.number() as u32, from.number() as u32);
+        let group = from.number_if(flags.has(Flags::GROUP)) as u32;
+        let mtime_ms = from.number();
+        let version = id.wrapping_add(from.number_if(flags.has(Flags::VERSION)));
+        let since_mtime = from.number_if(flags.has(Flags::CTIME));
+        let ctime_ms = mtime_ms.wrapping_add(since_mtime >> 1 ^ (since_mtime & 1).wrapping_neg());
+        let grant = if flags.has(Flags::LEASE) { Some(read_grant(&mut from)) } else { None };
+        let mut details = StoredDetails::default();
+        if flags.has(Flags::DETAILS) {
+            let length = from.number() as usize;
+            details = StoredDetails::from_encoded(&self.0[from.at..][..length]);
+        }
+        let (size, moved_at) = if kind == Kind::Directory { (0, size) } else { (size, 0) };
+        Record {
+            kind,
+            id,
+            size,
+            mode,
+            owner,
+            group,
+            mtime_ms,
+            ctime_ms,
+            version,
+            moved_at,
+            grant,
+            details,
+            is_format_3: false,
+        }
+    }
+
+    #[cold]
+    fn decode(self) -> Record {
         codec::decode(self.logical()).expect("only packed records are stored")
     }
 
@@ -344,36 +449,56 @@ impl<'a> Packed<'a> {
     /// its times, its version, its last rename and its grant. A partition that is out of memory still
     /// lets sizes be lowered, directories be renamed and leases be renewed, and those then
     /// add nothing that has not been counted.
-    #[inline]
+    #[inline(always)]
     pub fn charged_bytes(self) -> usize {
         let flags = self.flags();
         if !flags.has(Flags::FORMAT_4) {
             return self.charged_bytes_in_format_3();
         }
-        let start = end_of_numbers(numbers_before_times(flags), self.0).expect(WHOLE);
-        let end = match flags.has(Flags::DETAILS) {
-            true => end_of_grant(self.0).expect(WHOLE),
-            false => self.logical().len(),
+        let (size_field, times) = self.size_and_times();
+        let rest = match flags.has(Flags::DETAILS) {
+            true => self.details_bytes(),
+            false => DIRECTORY_ID_BYTES * usize::from(self.is_directory()),
         };
-        let dates = DATE_BYTES * (1 + flags.count(Flags::CTIME) as usize);
-        let grant = GRANT_BYTES * flags.count(Flags::LEASE) as usize;
-        let moved_at = self.moved_at().map_or(0, |encoded| encoded.len() - 1);
-        self.0.len() - (end - start) - moved_at + dates + VERSION_BYTES + grant
+        let dates = DATE_BYTES * (1 + usize::from(flags.has(Flags::CTIME)));
+        let grant = GRANT_BYTES * usize::from(flags.has(Flags::LEASE));
+        let moved_at = if self.is_directory() { size_field.len() - 1 } else { 0 };
+        times.at - moved_at + dates + VERSION_BYTES + grant + rest
     }
 
     /// The length of its ID and its details, which a dead file's row takes over as they are.
-    #[inline]
+    #[inline(always)]
     pub(super) fn lasting_bytes(self) -> usize {
-        let details = self.flags().has(Flags::FORMAT_4) && self.flags().has(Flags::DETAILS);
-        let details = if details { self.0.len() - end_of_grant(self.0).expect(WHOLE) } else { 0 };
-        end_of_numbers(1, self.0).expect(WHOLE) - 1 + details
+        let details = if self.flags().has(Flags::DETAILS) { self.details_bytes() } else { 0 };
+        Reader { bytes: self.0, at: 1 }.skip() + details
     }
 
-    /// The encoded [`Record::moved_at`] of a directory that has been renamed.
-    #[inline]
-    fn moved_at(self) -> Option<&'a [u8]> {
-        let end_of = |numbers| end_of_numbers(numbers, self.0).expect(WHOLE);
-        self.is_directory().then(|| &self.0[end_of(1)..end_of(2)]).filter(|&it| it != [0])
+    /// All that follows the grant.
+    fn details_bytes(self) -> usize {
+        let mut from = self.size_and_times().1;
+        self.skip_times(&mut from);
+        self.flags().has(Flags::LEASE).then(|| read_grant(&mut from));
+        self.0.len() - from.at
+    }
+
+    /// Where the size or the [`Record::moved_at`] lies, and a reader at the `mtime_ms`.
+    #[inline(always)]
+    fn size_and_times(self) -> (Range<usize>, Reader<'a>) {
+        let mut from = Reader { bytes: self.0, at: 1 };
+        let start = 1 + from.skip();
+        let size_field = start..start + from.skip();
+        from.skip();
+        from.skip();
+        from.number_if(self.flags().has(Flags::GROUP));
+        (size_field, from)
+    }
+
+    /// Passes the times and the version, in format 4.
+    #[inline(always)]
+    fn skip_times(self, from: &mut Reader<'_>) {
+        from.skip();
+        from.number_if(self.flags().has(Flags::VERSION));
+        from.number_if(self.flags().has(Flags::CTIME));
     }
 
     /// The version counts as what it takes, and the date as at least a present one.
@@ -413,13 +538,34 @@ impl<'a> Packed<'a> {
     /// Appends the encoded [`Attributes`].
     #[inline]
     pub fn append_attributes(self, log_ms: u64, to: &mut Vec<u8>) {
-        if self.has_grant() || self.moved_at().is_some() {
-            codec::append(&self.unpack().attributes(log_ms), to);
-        } else if self.flags().has(Flags::DETAILS) {
-            to.push(self.0[0] & !Flags::DETAILS);
-            to.extend_from_slice(&self.0[1..end_of_grant(self.0).expect(WHOLE)]);
+        if self.is_just_attributes() {
+            to.extend_from_slice(self.0);
+        } else if !self.is_format_3() {
+            self.splice_attributes(log_ms, to);
+        } else if self.has_grant() || self.is_directory() && self.decode().moved_at != 0 {
+            codec::append(&self.decode().attributes(log_ms), to);
         } else {
             to.extend_from_slice(self.logical());
+        }
+    }
+
+    /// Copies the fields that clients see as they are, and makes a lease of the grant.
+    fn splice_attributes(self, log_ms: u64, to: &mut Vec<u8>) {
+        let ((size_field, mut from), start) = (self.size_and_times(), to.len());
+        self.skip_times(&mut from);
+        if self.is_directory() {
+            to.extend_from_slice(&self.0[..size_field.start]);
+            to.push(0);
+            to.extend_from_slice(&self.0[size_field.end..from.at]);
+        } else {
+            to.extend_from_slice(&self.0[..from.at]);
+        }
+        let grant = self.flags().has(Flags::LEASE).then(|| read_grant(&mut from));
+        let lease = grant.and_then(|grant| grant.lease(log_ms));
+        to[start] &= !Flags::DETAILS & !lease.map_or(Flags::LEASE, |_| 0);
+        if let Some(Lease { token, remaining_ms }) = lease {
+            append_number(token, to);
+            append_number(remaining_ms, to);
         }
     }
 
@@ -428,7 +574,7 @@ impl<'a> Packed<'a> {
         if !self.flags().has(Flags::DETAILS) {
             return StoredDetails::EMPTY;
         }
-        codec::take(&mut &self.0[end_of_grant(self.0).expect(WHOLE)..]).expect(WHOLE)
+        codec::take(&mut &self.0[self.0.len() - self.details_bytes()..]).expect(WHOLE)
     }
 
     #[inline]
@@ -452,7 +598,58 @@ impl<'a> Packed<'a> {
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
+
     use super::*;
+
+    fn random_record(rng: &mut StdRng) -> Record {
+        let mut number = || rng.random::<u64>().unbounded_shr(rng.random_range(0..90));
+        let [id, size, mode, owner, group, mtime_ms, since_mtime, since_id, token, ends, term] =
+            [0; 11].map(|_| number());
+        let kind = *[Kind::File, Kind::Directory, Kind::Symlink].choose(rng).unwrap();
+        let (size, moved_at) = if kind == Kind::Directory { (0, size) } else { (size, 0) };
+        let data = vec![7; rng.random_range(0..200)];
+        let data = rng.random_bool(0.3).then_some(&data[..]);
+        Record {
+            size,
+            mode: mode as u32,
+            owner: owner as u32,
+            group: group as u32,
+            mtime_ms,
+            ctime_ms: mtime_ms ^ since_mtime,
+            version: id ^ since_id,
+            moved_at,
+            grant: rng.random_bool(0.5).then_some(Grant { token, ends_ms: ends, term_ms: term }),
+            details: StoredDetails::default().with(data, Default::default()).unwrap(),
+            ..Record::blank(kind, id)
+        }
+    }
+
+    #[test]
+    fn packing_unpacking_and_splicing_agree_with_the_codec() {
+        let (rng, buffer) = (&mut StdRng::seed_from_u64(1), &mut PackBuffer::default());
+        for _ in 0..100_000 {
+            let record = random_record(rng);
+            let contents = record.is_directory().then(|| DirectoryId(rng.random()));
+            let (packed, log_ms) = (record.pack(contents, buffer), 1 << rng.random_range(0..64));
+            assert_eq!(packed.logical(), codec::encode(&record));
+            assert_eq!((packed.contents(), &packed.unpack()), (contents, &record));
+            assert_eq!(packed.details(), record.details.encoded().unwrap_or(StoredDetails::EMPTY));
+            let mut attributes = vec![9];
+            packed.append_attributes(log_ms, &mut attributes);
+            assert_eq!(attributes[1..], codec::encode(&record.attributes(log_ms)));
+
+            let has_ctime = record.ctime_ms != record.mtime_ms;
+            let fixed = Record { version: record.id, mtime_ms: 0, ctime_ms: 0, ..record.clone() };
+            let fixed = codec::encode(&Record { moved_at: 0, grant: None, ..fixed }).len() - 1;
+            let expected = fixed
+                + contents.map_or(0, |_| DIRECTORY_ID_BYTES)
+                + DATE_BYTES * (1 + usize::from(has_ctime))
+                + VERSION_BYTES
+                + record.grant.map_or(0, |_| GRANT_BYTES);
+            assert_eq!(packed.charged_bytes(), expected);
+        }
+    }
 
     #[test]
     fn a_padded_number_decodes_but_is_not_kept() {
