@@ -1,7 +1,12 @@
 //! Paths that are known to be well formed.
 
+use wide::u8x16;
+
 use crate::api::{Error, MAX_FOLLOWED_PATH_BYTES, MAX_NAME_BYTES, MAX_PATH_BYTES};
-use crate::search::{count_slashes, first_slash, last_slash};
+use crate::search::{count_slashes, first_slash, last_slash, vector};
+
+/// If a path is cut into parts of this length, a name that is too long covers one of them.
+const LONG_NAME_COVERS: usize = MAX_NAME_BYTES.div_ceil(2);
 
 /// A slash and a name, any number of times. So `/` is held as the empty string.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +61,7 @@ impl<'a> Path<'a> {
     }
 
     /// The parent and the last name, for any path but `/`.
+    #[inline]
     pub fn split_last(self) -> Option<(Path<'a>, &'a str)> {
         let slash = last_slash(self.0.as_bytes())?;
         Some((Path(&self.0[..slash]), &self.0[slash + 1..]))
@@ -94,25 +100,36 @@ impl<'a> Path<'a> {
     }
 }
 
-/// Passes nearly every real path without splitting it: it is too short for a long name, and no
-/// name is empty or starts with a dot. There are no branches, so the compiler uses vectors.
+/// Passes nearly every real path without splitting it: no name is long, is empty or starts with a dot.
 #[inline]
 fn is_plain(path: &[u8]) -> bool {
-    const STEP: usize = 32;
-    let is_suspect = |(&before, &byte): (&u8, &u8)| {
-        u8::from((byte == 0) | (before == b'/') & ((byte == b'/') | (byte == b'.')))
+    let has_slash = |part: &[u8; LONG_NAME_COVERS]| first_slash(part).is_some();
+    let has_suspects = match path.len() {
+        ..=16 => path.windows(2).any(|it| it[1] == 0 || matches!(it, b"//" | b"/.")),
+        17..=64 => has_suspects::<16>(path),
+        _ => has_suspects::<64>(path),
     };
-    let suspects = |bytes: &[u8]| {
-        bytes.iter().zip(&bytes[1..]).map(is_suspect).fold(0, |any, this| any | this)
+    !has_suspects
+        && !path.ends_with(b"/")
+        && (path.len() <= 1 + MAX_NAME_BYTES || path.as_chunks().0.iter().all(has_slash))
+}
+
+/// Whether a NUL follows any byte, or a slash or a dot follows a slash. `path` is longer than `STEP`.
+#[inline(always)]
+fn has_suspects<const STEP: usize>(path: &[u8]) -> bool {
+    let [zero, slash, low_bit] = [0, b'/', 1].map(u8x16::splat);
+    let lowest_from = |start: usize| {
+        let part = &path[start..start + STEP + 1];
+        (0..STEP).step_by(16).fold(slash, |lowest, at| {
+            let (before, byte) = (vector(part, at), vector(part, at + 1));
+            // A dot differs from a slash only in its lowest bit.
+            lowest.min(byte).min(before ^ slash | (byte | low_bit) ^ slash)
+        })
     };
     // The last step overlaps the one before, which leaves no odd bytes to take one at a time.
-    let in_steps = |last: usize| {
-        let step = |at: usize| suspects(&path[at..][..=STEP]);
-        (0..last).step_by(STEP).fold(step(last), |any, at| any | step(at))
-    };
-    path.len() <= 1 + MAX_NAME_BYTES
-        && !path.ends_with(b"/")
-        && path.len().checked_sub(STEP + 1).map_or_else(|| suspects(path), in_steps) == 0
+    let last = path.len() - STEP - 1;
+    let steps = (0..last.div_ceil(STEP)).map(|step| lowest_from(step * STEP));
+    steps.fold(lowest_from(last), u8x16::min).simd_eq(zero).any()
 }
 
 fn is_name(name: &str) -> bool {
@@ -130,4 +147,23 @@ pub fn is_encoded_name(name: &[u8]) -> bool {
 
 fn has_name_shape(name: &str) -> bool {
     name.len() <= MAX_NAME_BYTES && !matches!(name, "" | "." | "..")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flaw_is_found_wherever_it_is_in_a_path_of_any_length() {
+        let (long, too_long) = (format!("/{}/", "n".repeat(255)), "n".repeat(256));
+        let middles = ["", "/", "//", "/./", "/../", "/.a", "\0", "/é", &long, &too_long];
+        let filler = |length| String::from_iter("/abcdefgh".chars().cycle().take(length));
+        for (before, after) in (1..300).flat_map(|it| [0, 1, 7, 40, 90, 200].map(|n| (it, n))) {
+            for middle in middles {
+                let path = filler(before) + middle + &filler(after).replacen('/', "z", 1);
+                let is_valid = path == "/" || path[1..].split('/').all(is_name);
+                assert_eq!(Path::parse(&path).is_ok(), is_valid, "{path:?}");
+            }
+        }
+    }
 }

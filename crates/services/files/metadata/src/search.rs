@@ -13,6 +13,29 @@ pub fn places_of(byte: u8, window: &[u8; WINDOW_BYTES]) -> u64 {
     window.as_chunks().0.iter().rev().fold(0, |later, part| later << 16 | u64::from(in_part(part)))
 }
 
+/// The sixteen bytes from `at`.
+#[inline(always)]
+pub fn vector(bytes: &[u8], at: usize) -> u8x16 {
+    u8x16::from_array(*bytes[at..].first_chunk().expect("the caller has checked the length"))
+}
+
+/// As [`str::from_utf8`], but several times faster for a path.
+#[inline(always)]
+pub fn as_text(bytes: &[u8]) -> Option<&str> {
+    let any_in = |window: &[u8; WINDOW_BYTES]| {
+        vector(window, 0) | vector(window, 16) | vector(window, 32) | vector(window, 48)
+    };
+    if let Some(last) = bytes.last_chunk()
+        && bytes.as_chunks().0.iter().fold(any_in(last), |any, it| any | any_in(it)).to_bitmask() == 0
+    {
+        // The library takes three times as long, since it copies the last bytes before it reads them.
+        #[allow(unsafe_code)]
+        // SAFETY: the windows cover every byte, and none has its highest bit set. So all are ASCII.
+        return Some(unsafe { str::from_utf8_unchecked(bytes) });
+    }
+    simdutf8::basic::from_utf8(bytes).ok()
+}
+
 #[inline]
 pub fn first_slash(path: &[u8]) -> Option<usize> {
     match path.first_chunk().map_or(0, |window| places_of(b'/', window)) {
@@ -55,6 +78,18 @@ pub fn shared_prefix_len(one: &[u8], other: &[u8]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_byte_that_is_not_ascii_is_seen_wherever_it_is() {
+        for (length, at) in (1..300).flat_map(|length| (0..length).map(move |at| (length, at))) {
+            let mut bytes = vec![b'a'; length];
+            assert_eq!(as_text(&bytes).map(str::len), Some(length));
+            bytes[at] = 0xa9;
+            assert_eq!(as_text(&bytes), None);
+            bytes.insert(at, 0xc3);
+            assert_eq!(as_text(&bytes).map(str::len), Some(length + 1));
+        }
+    }
 
     #[test]
     fn slashes_are_found_inside_and_outside_the_window() {

@@ -25,7 +25,7 @@ pub use self::reply::*;
 pub use self::trash::*;
 pub use self::txn::*;
 use crate::hidden::home_of_trash;
-use crate::search::first_slash;
+use crate::search::{as_text, first_slash};
 
 pub const MAX_NAME_BYTES: usize = 255;
 pub const MAX_PATH_BYTES: usize = 4096;
@@ -304,7 +304,7 @@ pub enum Op<'a> {
 /// Checks a path's encoding several times faster than the standard library does.
 #[inline]
 fn text<'a, D: Deserializer<'a>>(from: D) -> Result<&'a str, D::Error> {
-    simdutf8::basic::from_utf8(<&[u8]>::deserialize(from)?).map_err(de::Error::custom)
+    as_text(<&[u8]>::deserialize(from)?).ok_or_else(|| de::Error::custom("a path is not UTF-8"))
 }
 
 pub type Outcome = Result<Answer, Error>;

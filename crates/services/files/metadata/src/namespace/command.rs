@@ -7,6 +7,7 @@ use crate::api::{
     ROOT_PARTITION, Redirect, Reply, decode_command,
 };
 use crate::path::Path;
+use crate::store::append_number;
 
 /// An operation whose first path and whose numbers are valid.
 #[derive(Clone, Copy)]
@@ -145,4 +146,43 @@ impl From<Refusal> for Reply {
 #[inline]
 pub fn reply(result: Result<Answer, Refusal>) -> Reply {
     result.map_or_else(Reply::from, Reply::Ok)
+}
+
+/// Appends the encoding of `Reply::Ok(answer)`, if the answer is one of those that most writes give.
+#[inline(always)]
+pub fn append_if_short(answer: &Answer, result: &mut Vec<u8>) -> bool {
+    let (variant, number) = match *answer {
+        Answer::Done => (0, None),
+        Answer::Created { id } => (1, Some(id)),
+        Answer::Changed { version } => (2, Some(version)),
+        Answer::Leased { token } => (3, Some(token)),
+        Answer::Made { id } => (16, Some(id)),
+        _ => return false,
+    };
+    result.extend_from_slice(&[0, variant]);
+    number.into_iter().for_each(|number| append_number(number, result));
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlog_machine::codec;
+
+    use super::*;
+
+    #[test]
+    fn a_short_answer_has_the_codecs_encoding() {
+        let (id, version, token) = (1 << 40, 5, u64::MAX);
+        for answer in [
+            Answer::Done,
+            Answer::Created { id },
+            Answer::Changed { version },
+            Answer::Leased { token },
+            Answer::Made { id },
+        ] {
+            let mut result = Vec::new();
+            assert!(append_if_short(&answer, &mut result));
+            assert_eq!(result, codec::encode(&Reply::Ok(answer)));
+        }
+    }
 }

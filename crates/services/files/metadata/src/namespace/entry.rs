@@ -26,34 +26,41 @@ impl Namespace {
     pub(super) fn write_entry(
         &mut self,
         at: Moment,
-        op: Op<'_>,
+        op: &Op<'_>,
         path: Path<'_>,
     ) -> Result<Answer, Refusal> {
         if path.is_root() {
-            return Err(refusal_at_root(op).into());
+            return Err(refusal_at_root(*op).into());
         }
-        let place = self.locate(path)?;
+        let place = &self.locate(path)?;
         if place.parent == DirectoryId::ROOT && op.is_copied_to_catalogue() {
             return Err(Redirect::Misrouted.into());
         }
-        let record = self.decide(at, op, &place)?;
+        let record = &self.decide(at, op, place)?;
         self.last_write.was_own(at, place.record());
-        self.store.set(&place, record.as_ref());
+        self.store.set(place, record.as_ref());
         self.collect(at, path, place.record(), record.as_ref());
-        Ok(answer(op, record.as_ref()))
+        Ok(answer(*op, record.as_ref()))
     }
 
     /// Applies all the rules, and changes nothing. Returns what [`next_record`] does.
-    #[inline]
+    #[inline(always)]
     pub(super) fn decide(
         &self,
         at: Moment,
-        op: Op<'_>,
+        op: &Op<'_>,
         place: &Place<'_>,
     ) -> Result<Option<Record>, Refusal> {
-        let found = self.found(place);
-        let new = next_record(at, op, place.parent == DirectoryId::ROOT, found.as_ref())?;
-        let old = found.as_ref().map(|found| &found.record);
+        let shown;
+        let old = match place.record() {
+            Some(stored) if stored.is_format_3 => {
+                shown = self.shown(place.parent, stored);
+                Some(&shown)
+            }
+            stored => stored,
+        };
+        let has_entries = || self.weight_at(place).map(|weight| weight.names > 1);
+        let new = record_after(at, op, place.parent == DirectoryId::ROOT, old, has_entries)?;
         self.check_room(at, place.parent, DirectoryId::ROOT, growth(old, new.as_ref()))?;
         check_space(at.growth, old, new.as_ref())?;
         if at.growth != Growth::Allowed
@@ -74,20 +81,30 @@ pub fn next_record(
     is_top_level: bool,
     found: Option<&Found>,
 ) -> Result<Option<Record>, Refusal> {
-    match (op.general(), found) {
+    let has_entries = || found.map_or(Ok(false), Found::has_entries);
+    record_after(at, &op, is_top_level, found.map(|found| &found.record), has_entries)
+}
+
+/// The same, for a caller that has only borrowed the record.
+#[inline(always)]
+fn record_after(
+    at: Moment,
+    op: &Op<'_>,
+    is_top_level: bool,
+    old: Option<&Record>,
+    has_entries: impl FnOnce() -> Result<bool, Refusal>,
+) -> Result<Option<Record>, Refusal> {
+    match (op.general(), old) {
         (Op::Make { .. }, Some(_)) => Err(Error::Exists.into()),
         (Op::Make { kind: Kind::File | Kind::Symlink, .. }, None) if is_top_level => {
             Err(Error::Invalid.into())
         }
         (Op::Make { kind, fields, .. }, None) => Ok(Some(new_record(at, kind, &fields))),
         (_, None) => Err(Error::NotFound.into()),
-        (Op::Update { fields, guard, .. }, Some(Found { record, .. })) => {
+        (Op::Update { fields, guard, .. }, Some(record)) => {
             Ok(Some(updated(at, record, &fields, guard)?))
         }
-        (
-            Op::SetDirectory { mode, owner, mtime_ms, if_version, .. },
-            Some(Found { record, .. }),
-        ) => {
+        (Op::SetDirectory { mode, owner, mtime_ms, if_version, .. }, Some(record)) => {
             if !record.is_directory() {
                 return Err(Error::NotADirectory.into());
             }
@@ -100,14 +117,14 @@ pub fn next_record(
                 guard,
             )?))
         }
-        (Op::Remove { guard, .. }, Some(found)) => {
-            if found.has_entries()? {
+        (Op::Remove { guard, .. }, Some(record)) => {
+            if has_entries()? {
                 return Err(Error::NotEmpty.into());
             }
-            check_guard(&found.record, guard, at.log_ms)?;
+            check_guard(record, guard, at.log_ms)?;
             Ok(None)
         }
-        (Op::Lease { if_id, action, .. }, Some(Found { record, .. })) => {
+        (Op::Lease { if_id, action, .. }, Some(record)) => {
             Ok(Some(Record { grant: next_grant(at, if_id, action, record)?, ..record.clone() }))
         }
         (_, Some(_)) => Err(Error::Invalid.into()),
@@ -132,7 +149,7 @@ pub fn check_is_held(
 }
 
 /// The record for a new entry. The caller has checked that the fields [suit](Fields::can_make) it.
-#[inline]
+#[inline(always)]
 pub fn new_record(at: Moment, kind: Kind, fields: &Fields<'_>) -> Record {
     let (size, default_mode) = match kind {
         Kind::File => (fields.size.unwrap_or(0), DEFAULT_FILE_MODE),
@@ -155,7 +172,7 @@ pub fn new_record(at: Moment, kind: Kind, fields: &Fields<'_>) -> Record {
     if format_3::governs(at) { format_3::made(record) } else { record }
 }
 
-#[inline]
+#[inline(always)]
 fn updated(at: Moment, old: &Record, fields: &Fields<'_>, guard: Guard) -> Result<Record, Error> {
     match old.kind {
         Kind::Directory if fields.size.is_some() => return Err(Error::IsADirectory),
@@ -290,16 +307,15 @@ pub fn check_token(live: Option<Grant>, token: Option<u64>) -> Result<(), Error>
 }
 
 /// The answer to a successful `op`, given the record that it produced.
-#[inline]
+#[inline(always)]
 pub fn answer(op: Op<'_>, record: Option<&Record>) -> Answer {
-    match (op.general(), record) {
-        (Op::Make { .. }, Some(&Record { id, .. })) => match op {
-            Op::Make { .. } => Answer::Made { id },
-            _ => Answer::Created { id },
-        },
-        (Op::Update { .. } | Op::SetDirectory { .. }, Some(&Record { version, .. })) => {
-            Answer::Changed { version }
-        }
+    match (op, record) {
+        (Op::Make { .. }, Some(&Record { id, .. })) => Answer::Made { id },
+        (Op::Mkdir { .. } | Op::Create { .. }, Some(&Record { id, .. })) => Answer::Created { id },
+        (
+            Op::SetAttr { .. } | Op::Update { .. } | Op::UpdateHeld { .. } | Op::SetDirectory { .. },
+            Some(&Record { version, .. }),
+        ) => Answer::Changed { version },
         (_, Some(&Record { grant: Some(Grant { token, .. }), .. })) => Answer::Leased { token },
         _ => Answer::Done,
     }

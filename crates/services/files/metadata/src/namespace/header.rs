@@ -1,15 +1,12 @@
 //! Decodes just the start of an operation, to prefetch the memory that it will need.
 
 use gridlog_machine::codec;
-use serde::Deserialize;
 
 use crate::search::last_slash;
 use crate::store::{PrefetchRequest, Reach, Store};
 
 /// The leading fields of an [`Op`](crate::api::Op). Nothing in them is validated.
-///
-/// Invariant: the variants are in the same order as `Op`'s, since both decode the same bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum OperationHeader<'a> {
     Mkdir(&'a [u8]),
     Create(&'a [u8]),
@@ -23,7 +20,6 @@ pub enum OperationHeader<'a> {
     Stat(&'a [u8]),
     List(&'a [u8], Option<&'a [u8]>),
     QuotaGet(&'a [u8]),
-    #[serde(skip)]
     StatFull(&'a [u8]),
 }
 
@@ -33,22 +29,25 @@ const FIRST_GENERAL: u8 = 24;
 
 impl<'a> OperationHeader<'a> {
     /// Decodes the header of `op`, and returns it with the bytes that follow.
-    #[inline]
+    #[inline(always)]
     pub fn of(op: &'a [u8]) -> Option<(Self, &'a [u8])> {
-        let Some((&variant @ FIRST_GENERAL.., mut rest)) = op.split_first() else {
-            return postcard::take_from_bytes(op).ok();
-        };
         use OperationHeader::*;
-        let path = codec::take(&mut rest).ok()?;
-        let header = match variant - FIRST_GENERAL {
-            0 => Create(path),
-            1 => SetAttr(path),
-            2 => Delete(path),
-            3 => Rename(path, codec::take(&mut rest).ok()?),
-            4 => LeaseAcquire(path),
-            5 => QuotaSet(path),
-            6 => StatFull(path),
-            7 => List(path, codec::take(&mut rest).ok()?),
+        let (&variant, mut rest) = op.split_first()?;
+        let path = take_path(&mut rest)?;
+        let header = match variant {
+            0 => Mkdir(path),
+            1 | FIRST_GENERAL => Create(path),
+            2 | 25 => SetAttr(path),
+            3 | 26 => Delete(path),
+            4 | 27 => Rename(path, take_path(&mut rest)?),
+            5 | 28 => LeaseAcquire(path),
+            6 => LeaseRenew(path),
+            7 => LeaseRelease(path),
+            8 | 29 => QuotaSet(path),
+            9 => Stat(path),
+            10 | 31 => List(path, codec::take(&mut rest).ok()?),
+            11 => QuotaGet(path),
+            30 => StatFull(path),
             _ => return None,
         };
         Some((header, rest))
@@ -59,20 +58,13 @@ impl<'a> OperationHeader<'a> {
         op.first() >= Some(&FIRST_GENERAL)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add_prefetch_requests(self, store: &'a Store, requests: &mut Vec<PrefetchRequest<'a>>) {
         use OperationHeader::*;
         let (path, reach) = match self {
-            List(path, after) => {
-                return requests.push(PrefetchRequest::new(
-                    store,
-                    path,
-                    after.unwrap_or(&[]),
-                    Reach::Page,
-                ));
-            }
+            List(path, after) => return add(store, path, after, Reach::Page, requests),
             QuotaGet(path) | QuotaSet(path) => {
-                return requests.push(PrefetchRequest::new(store, path, &[], Reach::Entry));
+                return add(store, path, None, Reach::Entry, requests);
             }
             Stat(path) | StatFull(path) => (path, Reach::Entry),
             SetAttr(path) | LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path) => {
@@ -87,6 +79,30 @@ impl<'a> OperationHeader<'a> {
     }
 }
 
+/// As [`codec::take`]. Whether a length takes one byte or two cannot be predicted, so that is no branch.
+#[inline(always)]
+fn take_path<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let Some(&[low, high]) = bytes.first_chunk().filter(|[low, high]| low & high < 0x80) else {
+        return codec::take(bytes).ok();
+    };
+    let (low, high, more) = (usize::from(low), usize::from(high), usize::from(low >> 7));
+    let path;
+    (path, *bytes) = bytes[1 + more..].split_at_checked(low & 0x7f | (high * more) << 7)?;
+    Some(path)
+}
+
+/// Adds a request for the directory at `path`.
+#[inline(never)]
+fn add<'a>(
+    store: &'a Store,
+    path: &'a [u8],
+    name: Option<&'a [u8]>,
+    reach: Reach,
+    requests: &mut Vec<PrefetchRequest<'a>>,
+) {
+    requests.push(PrefetchRequest::new(store, path, path.len(), name.unwrap_or(&[]), reach));
+}
+
 #[inline(always)]
 fn add_for_entry<'a>(
     store: &'a Store,
@@ -95,30 +111,51 @@ fn add_for_entry<'a>(
     requests: &mut Vec<PrefetchRequest<'a>>,
 ) {
     if let Some(slash) = last_slash(path) {
-        requests.push(PrefetchRequest::new(store, &path[..slash], &path[slash + 1..], reach));
+        requests.push(PrefetchRequest::new(store, path, slash, &path[slash + 1..], reach));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::OperationHeader::*;
     use super::*;
     use crate::api::{Op, Wanted};
 
     #[test]
     fn operations_are_seen_for_what_they_are() {
         let (path, seen, token) = ("/a/b", &b"/a/b"[..], None);
+        let (size, mode, owner, if_version) = Default::default();
+        let set_attr = Op::SetAttr { path, size, mode, owner, if_version, token };
         let rename = Op::Rename { from: path, to: "/c", replace: true, token, to_token: token };
         for (op, header) in [
-            (Op::Mkdir { path, mode: None, owner: None }, OperationHeader::Mkdir(seen)),
-            (rename, OperationHeader::Rename(seen, b"/c")),
-            (Op::Stat { path }, OperationHeader::Stat(seen)),
-            (
-                Op::List { path, after: Some("x"), limit: None },
-                OperationHeader::List(seen, Some(b"x")),
-            ),
-            (Op::QuotaGet { path }, OperationHeader::QuotaGet(seen)),
+            (Op::Mkdir { path, mode: None, owner: None }, Mkdir(seen)),
+            (Op::Create { path, size: None, mode: None, owner: None }, Create(seen)),
+            (set_attr, SetAttr(seen)),
+            (set_attr.general(), SetAttr(seen)),
+            (Op::Delete { path, if_version: None, token }, Delete(seen)),
+            (rename, Rename(seen, b"/c")),
+            (Op::LeaseAcquire { path, ttl_ms: 1 }, LeaseAcquire(seen)),
+            (Op::LeaseRenew { path, token: 1, ttl_ms: None }, LeaseRenew(seen)),
+            (Op::LeaseRelease { path, token: 1 }, LeaseRelease(seen)),
+            (Op::QuotaSet { path, names: None, bytes: None }, QuotaSet(seen)),
+            (Op::Stat { path }, Stat(seen)),
+            (Op::StatFull { path }, StatFull(seen)),
+            (Op::List { path, after: Some("x"), limit: None }, List(seen, Some(b"x"))),
+            (Op::QuotaGet { path }, QuotaGet(seen)),
         ] {
             assert_eq!(OperationHeader::of(&codec::encode(&op)).unwrap().0, header);
+        }
+    }
+
+    #[test]
+    fn a_path_is_taken_as_the_codec_takes_it_whatever_its_first_bytes_are() {
+        let mut bytes = vec![0; 20_000];
+        for (first, length) in (0..=u16::MAX).flat_map(|it| [0, 1, 2, 200, 20_000].map(|n| (it, n))) {
+            bytes[..2].copy_from_slice(&first.to_le_bytes());
+            let [mut ours, mut theirs] = [&bytes[..length]; 2];
+            let taken = take_path(&mut ours).map(|it| (it.as_ptr_range(), ours.as_ptr_range()));
+            let expected = codec::take::<&[u8]>(&mut theirs).ok();
+            assert_eq!(taken, expected.map(|it| (it.as_ptr_range(), theirs.as_ptr_range())));
         }
     }
 

@@ -17,7 +17,6 @@ use crate::api::{
     Redirect, Reply, Wanted,
 };
 use crate::layout::NameRange;
-use crate::path::Path;
 use crate::store::{DirectoryId, Packed};
 use crate::tree::{LONGEST_WITH_ONE_BYTE_OF_LENGTH, Page, Tree, split_cell};
 
@@ -44,13 +43,13 @@ impl Namespace {
     pub(super) fn list(
         &self,
         log_ms: u64,
-        path: Path<'_>,
+        directory: DirectoryId,
         after: Option<&str>,
         limit: Option<u32>,
         result: &mut Vec<u8>,
     ) -> Result<(), Refusal> {
         let (after, start) = (after.unwrap_or(""), result.len());
-        let (directory, end) = self.range_of_page(path, after)?;
+        let end = self.end_of_range(directory, after)?;
         let (entries, view) =
             (&self.store.directory(directory).entries, &self.view(directory, log_ms));
         let has_more = append_page(entries, (after, end), page_limit(limit), view, result);
@@ -65,12 +64,12 @@ impl Namespace {
     pub(super) fn list_full(
         &self,
         log_ms: u64,
-        path: Path<'_>,
+        directory: DirectoryId,
         after: Option<&str>,
         limit: Option<u32>,
     ) -> Result<Answer, Refusal> {
         let (after, limit) = (after.unwrap_or(""), page_limit(limit));
-        let (directory, end) = self.range_of_page(path, after)?;
+        let end = self.end_of_range(directory, after)?;
         let (tree, view) =
             (&self.store.directory(directory).entries, &self.view(directory, log_ms));
         let range = NameRange { start: after, end, owner: None };
@@ -84,20 +83,15 @@ impl Namespace {
         Ok(Answer::FullPage { entries, more })
     }
 
-    /// A directory, and where the range ends in which a page after `after` starts.
+    /// Where the range ends in which a page after `after` starts.
     #[inline]
-    fn range_of_page(
-        &self,
-        path: Path<'_>,
-        after: &str,
-    ) -> Result<(DirectoryId, Option<&str>), Refusal> {
-        let directory = self.resolve(path)?;
+    fn end_of_range(&self, directory: DirectoryId, after: &str) -> Result<Option<&str>, Refusal> {
         let range = self.split(directory).map(|split| split.row.ranges.containing(after));
-        let owner = if path.is_root() { Some(ROOT_PARTITION) } else { Some(self.partition) };
-        if range.map_or(owner, |range| range.owner) != Some(self.partition) {
+        let owner = if directory == DirectoryId::ROOT { ROOT_PARTITION } else { self.partition };
+        if range.map_or(Some(owner), |range| range.owner) != Some(self.partition) {
             return Err(Redirect::Misrouted.into());
         }
-        Ok((directory, range.and_then(|range| range.end)))
+        Ok(range.and_then(|range| range.end))
     }
 
     /// This partition's part of a page, if the query is for one and it knows the directory to be split.
@@ -241,10 +235,18 @@ fn append_entries(
 ) {
     let (mut copied, mut start) = (0, 0);
     for end in ends {
-        let (name, value) = split_cell(&cells[start..end]);
-        if name.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH || !view.can_copy(Packed(value)) {
-            result.extend_from_slice(&cells[copied..start]);
-            codec::append(serde_bytes::Bytes::new(name), result);
+        let name_bytes = usize::from(cells[start]);
+        let is_plain = Packed::begins_with_just_attributes(cells[start + 1 + name_bytes]);
+        if (name_bytes > LONGEST_WITH_ONE_BYTE_OF_LENGTH || !is_plain)
+            && let (name, value) = split_cell(&cells[start..end])
+            && (name.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH || !view.can_copy(Packed(value)))
+        {
+            if name.len() > LONGEST_WITH_ONE_BYTE_OF_LENGTH {
+                result.extend_from_slice(&cells[copied..start]);
+                codec::append(serde_bytes::Bytes::new(name), result);
+            } else {
+                result.extend_from_slice(&cells[copied..end - value.len()]);
+            }
             view.append_attributes(Packed(value), result);
             charge_for_details(Packed(value));
             copied = end;

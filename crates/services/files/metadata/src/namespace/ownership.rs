@@ -12,7 +12,7 @@ use crate::api::{Error, ROOT_PARTITION, Redirect, partition_of};
 use crate::hidden::ASIDE;
 use crate::layout::SplitDirectory;
 use crate::path::Path;
-use crate::store::{DirectoryId, Place, Record, Usage};
+use crate::store::{Directory, DirectoryId, Place, Record, Usage};
 
 /// An entry, as the rules for writes need to know it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,11 +52,17 @@ impl Namespace {
     /// The directory at `path`. If it is split, this partition may own none of it.
     #[inline]
     pub(super) fn resolve(&self, path: Path<'_>) -> Result<DirectoryId, Refusal> {
+        self.resolve_start(path, path)
+    }
+
+    /// The same, for a path with which `whole` begins.
+    fn resolve_start(&self, whole: Path<'_>, path: Path<'_>) -> Result<DirectoryId, Refusal> {
         // The catalogue's volumes are copies, with nothing in them.
         if self.partition == ROOT_PARTITION && !path.is_root() {
             return Err(Redirect::Misrouted.into());
         }
-        self.store.resolve(path).map_err(|error| self.if_owner(path, error))
+        let found = self.store.resolve_start(whole, path.as_str().len());
+        found.map_err(|error| self.if_owner(path, error))
     }
 
     /// As [`resolve`](Self::resolve), for operations that make no sense on `/`.
@@ -71,10 +77,20 @@ impl Namespace {
     }
 
     /// The place that `path` names, if this partition owns it. `/` has none, and is `Invalid`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn locate<'a>(&self, path: Path<'a>) -> Result<Place<'a>, Refusal> {
-        let (parent, name) = path.split_last().ok_or(Error::Invalid)?;
-        self.place(self.resolve(parent)?, name)
+        let (parent, directory, name) = self.owned_parent(path)?;
+        Ok(self.store.place_in(parent, directory, name))
+    }
+
+    /// All of [`locate`](Self::locate) but the place, which is too large to be handed on.
+    fn owned_parent<'a>(
+        &self,
+        path: Path<'a>,
+    ) -> Result<(DirectoryId, &Directory, &'a str), Refusal> {
+        let (above, name) = path.split_last().ok_or(Error::Invalid)?;
+        let parent = self.resolve_start(path, above)?;
+        Ok((parent, self.if_name_is_owned(parent, name)?, name))
     }
 
     /// The place of `name` in `parent`, if this partition owns it.
@@ -84,18 +100,26 @@ impl Namespace {
         parent: DirectoryId,
         name: &'a str,
     ) -> Result<Place<'a>, Refusal> {
-        if self.owns_name(parent, name) || name == ASIDE {
-            Ok(self.store.place(parent, name))
-        } else {
-            Err(Redirect::Misrouted.into())
-        }
+        Ok(self.store.place_in(parent, self.if_name_is_owned(parent, name)?, name))
+    }
+
+    #[inline(always)]
+    fn if_name_is_owned(&self, parent: DirectoryId, name: &str) -> Result<&Directory, Refusal> {
+        let directory = self.store.directory(parent);
+        let is_owned = self.owns_name_in(parent, directory, name) || name == ASIDE;
+        if is_owned { Ok(directory) } else { Err(Redirect::Misrouted.into()) }
     }
 
     #[inline]
     pub(super) fn owns_name(&self, parent: DirectoryId, name: &str) -> bool {
-        match self.split(parent) {
+        self.owns_name_in(parent, self.store.directory(parent), name)
+    }
+
+    #[inline(always)]
+    fn owns_name_in(&self, id: DirectoryId, parent: &Directory, name: &str) -> bool {
+        match self.layout.of(parent) {
             Some(split) => split.row.ranges.containing(name).owner == Some(self.partition),
-            None => parent != DirectoryId::ROOT || partition_of(name) == self.partition,
+            None => id != DirectoryId::ROOT || partition_of(name) == self.partition,
         }
     }
 
@@ -105,14 +129,17 @@ impl Namespace {
         if self.layout.is_empty() { None } else { self.layout.of(self.store.directory(directory)) }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn found(&self, place: &Place<'_>) -> Option<Found> {
-        let occupant = place.occupant.as_ref()?;
+        let record = self.shown(place.parent, place.record()?);
+        Some(Found { record, weight: self.weight_at(place).ok(), omitted_bytes: 0 })
+    }
+
+    /// See [`Found::weight`].
+    #[inline(always)]
+    pub(super) fn weight_at(&self, place: &Place<'_>) -> Result<Usage, Refusal> {
+        let Some(occupant) = &place.occupant else { return Ok(Usage::ZERO) };
         let is_split = occupant.contents.is_some_and(|contents| self.split(contents).is_some());
-        Some(Found {
-            record: self.shown(place.parent, &occupant.record),
-            weight: (!is_split).then_some(occupant.weight),
-            omitted_bytes: 0,
-        })
+        (!is_split).then_some(occupant.weight).ok_or(Redirect::NeedsHolders.into())
     }
 }

@@ -11,10 +11,10 @@ use super::old_versions::View;
 use super::{Namespace, OperationHeader};
 use crate::api::{
     Answer, Attributes, DEFAULT_DIRECTORY_MODE, Error, Kind, MAX_PATH_BYTES, Op, Outcome,
-    ROOT_PARTITION, Redirect,
+    ROOT_PARTITION, Redirect, Reply,
 };
 use crate::path::Path;
-use crate::store::{self, Packed};
+use crate::store::{self, DirectoryId, Packed};
 
 /// The encoded prefix of `Ok(Answer::Stat(..))`. Every test that decodes that answer checks it.
 const OK_STAT: [u8; 2] = [0, 4];
@@ -51,36 +51,57 @@ pub(super) fn read_all(
         machine.store.prefetch_for_lookup();
     }
     let mut requests = Vec::with_capacity(readings.len());
-    let mut start = |&Reading { machine, query, .. }| {
-        let (Namespace { store, partition, .. }, before): (&Namespace, _) =
-            (machine, requests.len());
-        let (header, rest) = OperationHeader::of(query)?;
-        header.add_prefetch_requests(store, &mut requests);
-        let is_stat = matches!((header, rest), (OperationHeader::Stat(path) | OperationHeader::StatFull(path), []) if is_valid_if_found(path));
-        (is_stat && *partition != ROOT_PARTITION && requests.len() > before)
-            .then_some((before, matches!(header, OperationHeader::StatFull(_))))
-    };
-    let stats: Vec<Option<(usize, bool)>> = readings.iter().map(&mut start).collect();
-    store::prefetch(&mut requests);
+    let mut short_cuts = Vec::with_capacity(readings.len());
+    for Reading { machine, query, .. } in readings {
+        let (before, header) = (requests.len(), OperationHeader::of(query));
+        if let Some((header, _)) = header {
+            header.add_prefetch_requests(&machine.store, &mut requests);
+        }
+        let short_cut = match header {
+            _ if machine.partition == ROOT_PARTITION || requests.len() == before => ShortCut::None,
+            Some((OperationHeader::Stat(path), [])) if is_valid_if_found(path) => ShortCut::Stat,
+            Some((OperationHeader::StatFull(path), [])) if is_valid_if_found(path) => {
+                ShortCut::FullStat
+            }
+            Some((OperationHeader::List(..), _)) => ShortCut::Directory,
+            _ => ShortCut::None,
+        };
+        short_cuts.push((short_cut, before));
+    }
+    store::prefetch::<true>(&mut requests);
 
     let mut result = Vec::with_capacity(USUAL_PAGE_BYTES);
-    for (index, (reading, stat)) in readings.iter().zip(stats).enumerate() {
+    for (index, (reading, (short_cut, request))) in readings.iter().zip(short_cuts).enumerate() {
+        let &Reading { machine, log_ms, query } = reading;
         result.clear();
-        match stat.and_then(|(request, is_full)| Some((requests[request].found()?, is_full))) {
-            Some(((directory, found), is_full)) if !found.is_placeholder() => {
-                let seen = (reading.machine.view(directory, reading.log_ms), found);
-                if is_full {
-                    append_full_stat(seen, &mut result)
-                } else {
-                    append_stat(seen, &mut result)
-                }
+        if let ShortCut::Stat | ShortCut::FullStat = short_cut
+            && let Some((directory, found)) = requests[request].found()
+            && !found.is_placeholder()
+        {
+            let seen = (machine.view(directory, log_ms), found);
+            match short_cut {
+                ShortCut::FullStat => append_full_stat(seen, &mut result),
+                _ => append_stat(seen, &mut result),
             }
-            _ => reading.machine.read(reading.log_ms, reading.query, &mut result),
+        } else if let ShortCut::Directory = short_cut {
+            machine.read_in(requests[request].directory(), log_ms, query, &mut result);
+        } else {
+            machine.read(log_ms, query, &mut result);
         }
         if answer(index, &result).is_break() {
             return;
         }
     }
+}
+
+/// What a query may take from its prefetching.
+#[derive(Clone, Copy)]
+enum ShortCut {
+    None,
+    Stat,
+    FullStat,
+    /// The directory that a list is of. The query is still decoded and validated as any other.
+    Directory,
 }
 
 /// A rename can make a path too long, and a [hidden](crate::hidden) name is stored though it is invalid.
@@ -90,10 +111,26 @@ fn is_valid_if_found(path: &[u8]) -> bool {
 }
 
 impl Namespace {
+    /// Answers a query. `listed` is the directory at a list's path, if that is known.
+    pub(super) fn read_in(
+        &self,
+        listed: Option<DirectoryId>,
+        log_ms: u64,
+        query: &[u8],
+        result: &mut Vec<u8>,
+    ) {
+        self.check_partition();
+        let query = Command::parse(query).map_err(Refusal::from);
+        if let Err(refusal) = query.and_then(|query| self.query(listed, log_ms, query, result)) {
+            codec::append(&Reply::from(refusal), result);
+        }
+    }
+
     /// Appends the answer to a query to `result`, or appends nothing and returns a refusal.
     #[inline(always)]
-    pub(super) fn query(
+    fn query(
         &self,
+        listed: Option<DirectoryId>,
         log_ms: u64,
         Command { op, path, .. }: Command<'_>,
         result: &mut Vec<u8>,
@@ -102,14 +139,16 @@ impl Namespace {
             Op::Stat { .. } if path.is_root() => Answer::Stat(ROOT),
             Op::Stat { .. } => return self.stat(log_ms, path).map(|it| append_stat(it, result)),
             Op::List { after, limit, .. } | Op::ListPart { after, limit, .. } => {
-                return self.list(log_ms, path, after, limit, result);
+                let directory = listed.map_or_else(|| self.resolve(path), Ok)?;
+                return self.list(log_ms, directory, after, limit, result);
             }
             Op::StatFull { .. } if path.is_root() => Answer::FullStat(ROOT, Box::default()),
             Op::StatFull { .. } => {
                 return self.stat(log_ms, path).map(|it| append_full_stat(it, result));
             }
             Op::ListFull { after, limit, .. } | Op::ListFullPart { after, limit, .. } => {
-                self.list_full(log_ms, path, after, limit)?
+                let directory = listed.map_or_else(|| self.resolve(path), Ok)?;
+                self.list_full(log_ms, directory, after, limit)?
             }
             Op::QuotaGet { .. } => self.quota(path)?,
             Op::Routes { after, extra_bytes, .. } => {
@@ -158,7 +197,7 @@ fn append_full_stat((view, found): (View<'_>, Packed<'_>), result: &mut Vec<u8>)
     result.extend_from_slice(found.details());
 }
 
-#[inline]
+#[inline(always)]
 fn append_stat((view, found): (View<'_>, Packed<'_>), result: &mut Vec<u8>) {
     result.extend_from_slice(&OK_STAT);
     view.append_attributes(found, result);
@@ -169,7 +208,7 @@ mod tests {
     use gridlog_machine::{Moment, Position};
 
     use super::*;
-    use crate::api::{Reply, decode_reply, partition_of};
+    use crate::api::{decode_reply, partition_of};
     use crate::hidden::trash_of;
     use crate::namespace::trash::entry_path;
     use crate::store::Record;

@@ -118,7 +118,7 @@ mod tests {
             let path = Path::parse(path).unwrap();
             let found = store.resolve(path).unwrap();
             assert_eq!(store.directory(found).id().0, *id);
-            assert!(store.has_path(found, path), "its parents lead elsewhere");
+            assert!(store.has_path(found, path, path.as_str().len()), "its parents lead elsewhere");
         }
     }
 

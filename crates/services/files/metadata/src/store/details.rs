@@ -34,11 +34,15 @@ impl StoredDetails {
 
     /// These with new data, if that is given, and with those changes. It is `Invalid` if the extended
     /// attributes would then be too many or too large.
-    #[inline]
+    #[inline(always)]
     pub fn with(&self, data: Option<&[u8]>, changes: XattrChanges<'_>) -> Result<Self, Error> {
         if data.is_none() && changes.is_empty() {
             return Ok(self.clone());
         }
+        self.changed(data, changes)
+    }
+
+    fn changed(&self, data: Option<&[u8]>, changes: XattrChanges<'_>) -> Result<Self, Error> {
         let (old_data, mut xattrs) = self.borrow().ok_or(Error::Invalid)?;
         for (name, value) in changes.iter() {
             match value {
@@ -47,7 +51,12 @@ impl StoredDetails {
             };
         }
         let new = (data.map_or(old_data, Bytes::new), xattrs);
-        fit(&new).then(|| Self::from_encoded(&codec::encode(&new))).ok_or(Error::Invalid)
+        if !fit(&new) {
+            return Err(Error::Invalid);
+        }
+        let mut encoded = Vec::with_capacity(codec::encoded_bytes(&new));
+        codec::append(&new, &mut encoded);
+        Ok(Self::from_encoded(&encoded))
     }
 
     /// Whether writes could have given them to an entry of this kind and size.

@@ -63,7 +63,7 @@ impl Clone for Hints {
 
 impl Hints {
     /// A place among so many `directories`, even if the hint has been altered.
-    #[inline]
+    #[inline(always)]
     pub fn guess(&self, path: PathHash, directories: usize) -> Option<DirectoryId> {
         let hints = self.bucket(path)?.0.iter().map(|hint| hint.load(Relaxed));
         // No early exit: which way matches cannot be predicted.

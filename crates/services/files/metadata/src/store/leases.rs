@@ -146,8 +146,16 @@ impl LeaseIndex {
     }
 
     fn put(&mut self, leased: Leased) {
-        let (start, chunks) = (self.start_of(leased.key), Arc::make_mut(&mut self.chunks));
-        let Some(chunk) = chunks.get_mut(&start) else {
+        // Tokens rise, so a new lease belongs in the last chunk.
+        let last = self.chunks.last_key_value().map(|(&start, _)| start);
+        let last = last.filter(|&start| start.0 <= leased.key && start == Start::new(start.0));
+        let start = last.unwrap_or_else(|| self.start_of(leased.key));
+        let chunks = Arc::make_mut(&mut self.chunks);
+        let chunk = match last {
+            Some(_) => chunks.values_mut().next_back(),
+            None => chunks.get_mut(&start),
+        };
+        let Some(chunk) = chunk else {
             chunks.insert(start, Arc::new(vec![leased]));
             return;
         };
@@ -165,10 +173,19 @@ impl LeaseIndex {
     }
 
     fn take(&mut self, key: Key, parent: DirectoryId, name: &[u8]) {
-        let (start, chunks) = (self.start_of(key), Arc::make_mut(&mut self.chunks));
-        let Some(chunk) = chunks.get_mut(&start) else { return };
+        let chunks = Arc::make_mut(&mut self.chunks);
+        let found = chunks.range_mut(..=Start(key, u64::MAX)).next_back().and_then(|(start, it)| {
+            let first = it.partition_point(|it| it.key < key);
+            let is_it = |it: &Leased| (it.key, it.parent, &*it.name) == (key, parent, name);
+            Some((*start, first + it[first..].iter().position(is_it)?, it))
+        });
+        // A search that finds its entry was not misled, and so needs no check.
+        let Some((start, index, chunk)) = found else {
+            self.from(key).next();
+            return;
+        };
         let chunk = Arc::make_mut(chunk);
-        chunk.retain(|it| (it.key, it.parent, &*it.name) != (key, parent, name));
+        chunk.remove(index);
         // The first chunk stays, since most partitions have one lease at a time.
         if chunk.is_empty() && start.0 != Key::default() {
             chunks.remove(&start);

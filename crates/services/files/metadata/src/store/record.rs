@@ -530,9 +530,15 @@ impl<'a> Packed<'a> {
     /// Whether these bytes are the encoded [`Attributes`], at any time.
     #[inline]
     pub fn is_just_attributes(self) -> bool {
-        const MORE: u8 = Kind::Directory as u8 | Flags::LEASE | Flags::DETAILS;
-        self.0[0] & (MORE | Flags::FORMAT_4) == Flags::FORMAT_4
+        Packed::begins_with_just_attributes(self.0[0])
             || self.0[0] == Kind::File as u8 && self.0.last() == Some(&0)
+    }
+
+    /// Whether a record's first byte is enough to show that, and that it is of format 4.
+    #[inline]
+    pub fn begins_with_just_attributes(flags: u8) -> bool {
+        const MORE: u8 = Kind::Directory as u8 | Flags::LEASE | Flags::DETAILS;
+        flags & (MORE | Flags::FORMAT_4) == Flags::FORMAT_4
     }
 
     /// Appends the encoded [`Attributes`].

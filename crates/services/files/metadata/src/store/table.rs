@@ -64,31 +64,68 @@ impl<T: Shared> Table<T> {
         self.len = len;
     }
 
+    /// For a caller that looks up several items.
+    #[inline(always)]
+    pub fn reader(&self) -> TableReader<'_, T> {
+        TableReader(&self.groups)
+    }
+
     /// Asks for the pointer that leads to this item.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_pointer(&self, index: usize) {
         let (group, chunk, _) = split(index);
-        fetch_line(&self.groups[group][chunk]);
+        fetch_line((*self.groups[group]).as_ptr().wrapping_byte_add(chunk * size_of::<Level<T>>()));
     }
 
-    /// Asks for the count of references that a change to this item will read.
-    #[inline]
-    pub fn prefetch_for_change(&self, index: usize) {
-        let (group, chunk, _) = split(index);
-        fetch_line(self.groups[group].heap_ptr());
-        fetch_line(self.groups[group][chunk].heap_ptr());
+    /// Changes a chain of items, each of which names the next. Returns false if the chain leaves the table,
+    /// or is longer than that.
+    #[inline(always)]
+    pub fn change_chain(
+        &mut self,
+        mut index: usize,
+        mut change: impl FnMut(&mut T) -> Option<usize>,
+    ) -> bool {
+        let groups = &mut self.groups[..];
+        for _ in 0..self.len {
+            let (group, chunk, offset) = split(index);
+            let chunk = groups.get_mut(group).and_then(|it| unshare(it).get_mut(chunk));
+            let Some(item) = chunk.and_then(|it| unshare(it).get_mut(offset)) else { break };
+            let Some(next) = change(item) else { return true };
+            index = next;
+        }
+        false
     }
 
-    #[inline]
+    #[inline(always)]
     fn chunk_mut(&mut self, group: usize, chunk: usize) -> &mut Level<T> {
         &mut unshare(&mut self.groups[group])[chunk]
+    }
+}
+
+pub struct TableReader<'a, T>(&'a [Level<Level<T>>]);
+
+impl<'a, T> TableReader<'a, T> {
+    /// An index that has been altered may lead to a spare place, or nowhere.
+    #[inline(always)]
+    pub fn get(&self, index: usize) -> Option<&'a T> {
+        let (group, chunk, offset) = split(index);
+        self.0.get(group)?.get(chunk)?.get(offset)
+    }
+
+    /// The same, and asks for the count of references that a change to the item will read.
+    #[inline(always)]
+    pub fn get_for_change(&self, index: usize) -> Option<&'a T> {
+        let (group, chunk, offset) = split(index);
+        let chunk = self.0.get(group)?.get(chunk)?;
+        fetch_line(chunk.heap_ptr());
+        chunk.get(offset)
     }
 }
 
 impl<T> Index<usize> for Table<T> {
     type Output = T;
 
-    #[inline]
+    #[inline(always)]
     fn index(&self, index: usize) -> &T {
         let (group, chunk, offset) = split(index);
         &self.groups[group][chunk][offset]
@@ -96,7 +133,7 @@ impl<T> Index<usize> for Table<T> {
 }
 
 impl<T: Shared> IndexMut<usize> for Table<T> {
-    #[inline]
+    #[inline(always)]
     fn index_mut(&mut self, index: usize) -> &mut T {
         let (group, chunk, offset) = split(index);
         &mut unshare(self.chunk_mut(group, chunk))[offset]
@@ -122,7 +159,7 @@ fn extend<T: Shared>(level: &mut Level<T>, index: usize, item: T, most: usize) {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn unshare<T: Shared>(level: &mut Level<T>) -> &mut [T] {
     if !level.is_unique() {
         copy(level);
@@ -132,15 +169,17 @@ fn unshare<T: Shared>(level: &mut Level<T>) -> &mut [T] {
 
 /// An atomic addition waits for its cache miss alone, so all the counts are asked for first.
 #[cold]
+#[inline(never)]
 fn copy<T: Shared>(level: &mut Level<T>) {
     level.iter().for_each(T::prefetch_count);
     *level = level.iter().cloned().collect();
 }
 
-#[inline]
+/// Every index fits in 32 bits, and those divide faster.
+#[inline(always)]
 fn split(index: usize) -> (usize, usize, usize) {
-    let chunk = index / CHUNK_ITEMS;
-    (chunk / GROUP_CHUNKS, chunk % GROUP_CHUNKS, index % CHUNK_ITEMS)
+    let chunk = (index as u32 / CHUNK_ITEMS as u32) as usize;
+    (chunk / GROUP_CHUNKS, chunk % GROUP_CHUNKS, index - chunk * CHUNK_ITEMS)
 }
 
 #[cfg(test)]

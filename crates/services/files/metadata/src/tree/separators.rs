@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 
 use gridlog_machine::alteration;
 
-use super::Page;
+use super::{LONG_SEPARATOR_BYTES, Page};
 
 /// A prefix is left out of the keys if it is at least this long, and as much of it as this.
 const LEAST_PREFIX_BYTES: usize = 4;
@@ -21,6 +21,8 @@ pub struct Separators {
     /// to mispredict.
     keys: Box<[u64]>,
     prefix: Prefix,
+    /// Whether any name is long enough to be shortened. No answer depends on it.
+    has_long: bool,
 }
 
 /// What all the names begin with, as do those that have a date or a sequence number.
@@ -33,6 +35,13 @@ struct Prefix {
 }
 
 impl Separators {
+    fn of(names: Page) -> Separators {
+        let prefix = Prefix::of(&names);
+        let keys = names.all().map(|(name, _)| key_of(&name[prefix.length.into()..])).collect();
+        let has_long = names.all().any(|(name, _)| name.len() > LONG_SEPARATOR_BYTES);
+        Separators { names, keys, prefix, has_long }
+    }
+
     /// It is empty if the names have been altered.
     pub fn get(&self, index: usize) -> &[u8] {
         let names = self.names.checked();
@@ -46,6 +55,11 @@ impl Separators {
     #[inline]
     pub fn keys(&self) -> &[u64] {
         &self.keys
+    }
+
+    #[inline]
+    pub fn has_long(&self) -> bool {
+        self.has_long
     }
 
     /// How many are less than or equal to `name`.
@@ -72,23 +86,21 @@ impl Separators {
     pub fn insert(&mut self, index: usize, name: &[u8]) {
         if self.names.if_sound().is_some_and(|it| index <= it.len()) {
             self.names.insert(index, name, &[]);
-            (self.prefix, self.keys) = keys_of(&self.names);
+            *self = Separators::of(self.names.clone());
         }
     }
 
     pub fn remove(&mut self, index: usize) {
         if index < self.names.checked().len() {
             self.names.remove(index);
-            (self.prefix, self.keys) = keys_of(&self.names);
+            *self = Separators::of(self.names.clone());
         }
     }
 }
 
 impl<'a> FromIterator<&'a [u8]> for Separators {
     fn from_iter<I: IntoIterator<Item = &'a [u8]>>(names: I) -> Self {
-        let names = names.into_iter().map(|name| (name, &[][..])).collect();
-        let (prefix, keys) = keys_of(&names);
-        Separators { names, keys, prefix }
+        Separators::of(names.into_iter().map(|name| (name, &[][..])).collect())
     }
 }
 
@@ -121,11 +133,6 @@ impl Prefix {
         let prefix = &self.bytes[..usize::from(self.length)];
         name.strip_prefix(prefix).ok_or_else(|| name.cmp(prefix))
     }
-}
-
-fn keys_of(names: &Page) -> (Prefix, Box<[u64]>) {
-    let prefix = Prefix::of(names);
-    (prefix, names.all().map(|(name, _)| key_of(&name[usize::from(prefix.length)..])).collect())
 }
 
 /// Names with different keys are in the order of their keys. The lowest bit makes the parity even.

@@ -42,7 +42,7 @@ use crate::store::{Directory, DirectoryId, Usage};
 
 impl Namespace {
     /// The room in a directory that no transaction has reserved. If it is split, that is escrow.
-    #[inline]
+    #[inline(always)]
     pub(super) fn free_room_in(&self, directory: &Directory) -> Usage {
         directory.room() - self.pending.reserved.total(directory.id())
     }
@@ -50,8 +50,7 @@ impl Namespace {
     /// How much more fits in each directory from `parent` up to, but not including, `stop`.
     #[inline]
     pub(super) fn free_room(&self, parent: DirectoryId, stop: DirectoryId) -> Usage {
-        let rooms = self.store.upwards(parent, stop).map(|directory| self.free_room_in(directory));
-        rooms.fold(Usage::UNLIMITED, Usage::min)
+        self.store.least_room(parent, stop, |directory| self.free_room_in(directory))
     }
 
     /// Checks that `growth` fits in the [`free_room`](Self::free_room).
