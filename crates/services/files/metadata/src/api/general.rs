@@ -96,10 +96,16 @@ impl<'a> Op<'a> {
     /// effect. Any other operation is returned as it is.
     #[inline(always)]
     pub fn general(self) -> Op<'a> {
+        self.as_general().unwrap_or(self)
+    }
+
+    /// The same, but `None` for any other operation, which saves copying that.
+    #[inline(always)]
+    pub(crate) fn as_general(&self) -> Option<Op<'a>> {
         let fields = |size, mode, owner| Fields { size, mode, owner, ..Fields::default() };
         let guard = |if_version, token| Guard { if_id: None, if_version, token };
         let lease = |path, action| Op::Lease { path, if_id: None, action };
-        match self {
+        Some(match *self {
             Op::Mkdir { path, mode, owner } => {
                 Op::Make { path, kind: Kind::Directory, fields: fields(None, mode, owner) }
             }
@@ -130,8 +136,8 @@ impl<'a> Op<'a> {
                 Op::RemoveAll { path, guard, is_permanent }
             }
             Op::CollectAbandon { path } => Op::CollectSet { path, collection: None },
-            other => other,
-        }
+            _ => return None,
+        })
     }
 
     /// Makes a `set_attr`, a renewal or a release reach the file `id` even if renames have taken that

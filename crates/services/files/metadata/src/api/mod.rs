@@ -493,6 +493,7 @@ impl<'a> Op<'a> {
     }
 
     /// The path operated on; for a rename, the source.
+    #[inline]
     pub fn path(&self) -> &'a str {
         match *self {
             Op::Rename { from: path, .. }

@@ -77,9 +77,16 @@ impl Options {
 #[inline(always)]
 pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed> {
     let op = codec::take(&mut command)?;
-    if command.is_empty() {
-        return Ok((op, Options::default()));
-    }
+    Ok((op, decode_options(&op, command)?))
+}
+
+/// Reads all that follows `op` in a command.
+#[inline(always)]
+pub(crate) fn decode_options(op: &Op<'_>, rest: &[u8]) -> Result<Options, Malformed> {
+    if rest.is_empty() { Ok(Options::default()) } else { decode_given_options(op, rest) }
+}
+
+fn decode_given_options(op: &Op<'_>, mut command: &[u8]) -> Result<Options, Malformed> {
     let mut options: Options = codec::take(&mut command)?;
     match op {
         Op::Import { .. } if !command.is_empty() => {
@@ -99,7 +106,7 @@ pub fn decode_command(mut command: &[u8]) -> Result<(Op<'_>, Options), Malformed
         }
         _ => codec::decode::<()>(command)?,
     }
-    Ok((op, options))
+    Ok(options)
 }
 
 /// The command's [`Options::on_behalf_of`]. Only an import is decoded.

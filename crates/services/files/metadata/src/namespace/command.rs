@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{
     Answer, Error, Guard, Kind, LeaseAction, MAX_KEEP_S, MAX_NAME_BYTES, MAX_NUMBER, Op, Options,
-    ROOT_PARTITION, Redirect, Reply, decode_command,
+    ROOT_PARTITION, Redirect, Reply, decode_options,
 };
 use crate::path::Path;
 use crate::store::append_number;
@@ -13,6 +13,15 @@ use crate::store::append_number;
 #[derive(Clone, Copy)]
 pub struct Command<'a> {
     pub op: Op<'a>,
+    pub path: Path<'a>,
+    pub options: Options,
+}
+
+/// A [`Command`] whose operation is borrowed.
+pub struct Parsed<'p, 'a> {
+    pub op: &'p Op<'a>,
+    /// The [general form](Op::general) of `op`.
+    pub general: &'p Op<'a>,
     pub path: Path<'a>,
     pub options: Options,
 }
@@ -27,9 +36,35 @@ pub enum Refusal {
 impl<'a> Command<'a> {
     #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Error> {
-        let (op, options) = decode_command(bytes).map_err(|_| Error::Invalid)?;
-        Self::check_numbers(&op)?;
-        Ok(Command { op, path: Self::path_of(&op)?, options })
+        Self::with_parsed(bytes, |&Parsed { op, path, options, .. }| {
+            Ok(Command { op: *op, path, options })
+        })
+    }
+
+    /// Parses a command, and lends it to `run`. An operation is large, and a processor stalls when it copies
+    /// what it has only just written in pieces. So the operation stays where it was decoded.
+    #[inline(always)]
+    pub fn with_parsed<T, E: From<Error>>(
+        bytes: &'a [u8],
+        run: impl FnOnce(&Parsed<'_, 'a>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut from = postcard::Deserializer::from_bytes(bytes);
+        let decoded = Op::deserialize(&mut from);
+        let (Ok(op), Ok(rest)) = (&decoded, from.finalize()) else {
+            return Err(Error::Invalid.into());
+        };
+        let options = decode_options(op, rest).map_err(|_| Error::Invalid)?;
+        let general = op.as_general();
+        let general = general.as_ref().unwrap_or(op);
+        if !is_in_range(op, general) {
+            return Err(Error::Invalid.into());
+        }
+        run(&Parsed { op, general, path: Self::path_of(op)?, options })
+    }
+
+    pub fn lend<T>(&self, run: impl FnOnce(&Parsed<'_, 'a>) -> T) -> T {
+        let Command { ref op, path, options } = *self;
+        run(&Parsed { op, general: &op.general(), path, options })
     }
 
     #[inline(always)]
@@ -44,7 +79,7 @@ impl<'a> Command<'a> {
 
     #[inline(always)]
     pub fn check_numbers(op: &Op<'a>) -> Result<(), Error> {
-        if is_in_range(op) { Ok(()) } else { Err(Error::Invalid) }
+        if is_in_range(op, &op.general()) { Ok(()) } else { Err(Error::Invalid) }
     }
 }
 
@@ -66,13 +101,13 @@ pub fn is_compound(op: &Op<'_>) -> bool {
 }
 
 #[inline(always)]
-fn is_in_range(op: &Op<'_>) -> bool {
+fn is_in_range(op: &Op<'_>, general: &Op<'_>) -> bool {
     let fit = |numbers: &[Option<u64>]| numbers.iter().all(|&number| number <= Some(MAX_NUMBER));
     let is_short = |after: Option<&str>| after.is_none_or(|after| after.len() <= MAX_NAME_BYTES);
     let is_volume = |path| Path::parse(path).is_ok_and(|path| path.depth() == 1);
-    match op.general() {
-        Op::Make { kind, fields, .. } => fields.can_make(kind),
-        Op::Update { fields, guard, .. } => fields.are_in_range() && guard.is_in_range(),
+    match *general {
+        Op::Make { kind, ref fields, .. } => fields.can_make(kind),
+        Op::Update { ref fields, guard, .. } => fields.are_in_range() && guard.is_in_range(),
         Op::SetDirectory { mtime_ms, if_version, .. } => fit(&[Some(mtime_ms), Some(if_version)]),
         Op::MakeAll { fields, .. } => fields.can_make(Kind::Directory),
         Op::Check { guard, is_absent: true, .. } => guard == Guard::default(),

@@ -10,66 +10,92 @@
 use gridlog_machine::{Growth, Moment};
 
 use super::collection::overwrites;
-use super::command::Refusal;
+use super::command::{Parsed, Refusal};
 use super::ownership::Found;
 use super::{Namespace, format_3};
 use crate::api::{
     Answer, DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, DEFAULT_SYMLINK_MODE, Error, Fields, Guard,
-    HeldLease, Kind, LeaseAction, MAX_NUMBER, Op, Redirect,
+    HeldLease, Kind, LeaseAction, MAX_NUMBER, Op, Redirect, Reply,
 };
-use crate::path::Path;
 use crate::store::{DirectoryId, Grant, Place, Record, StoredDetails, Usage};
 
 impl Namespace {
     /// Carries out a write that needs no other partition.
-    #[inline(always)]
+    #[inline(never)]
     pub(super) fn write_entry(
         &mut self,
         at: Moment,
-        op: &Op<'_>,
-        path: Path<'_>,
-    ) -> Result<Answer, Refusal> {
+        &Parsed { op, general, path, .. }: &Parsed<'_, '_>,
+    ) -> Result<Reply, Refusal> {
         if path.is_root() {
             return Err(refusal_at_root(*op).into());
         }
-        let place = &self.locate(path)?;
+        let (parent, directory, name) = self.owned_parent(path)?;
+        let place = &self.store.place_in(parent, directory, name);
         if place.parent == DirectoryId::ROOT && op.is_copied_to_catalogue() {
             return Err(Redirect::Misrouted.into());
         }
-        let record = &self.decide(at, op, place)?;
+        // The record stays where it was made, as the operation does.
+        let shown = self.shown_if_old(place);
+        let old = shown.as_deref().or(place.record());
+        let proposed = self.propose(at, general, place, old);
+        let record = proposed.as_ref().map_err(|&refusal| refusal)?.as_ref();
+        self.check_fits(at, general, place.parent, old, record)?;
         self.last_write.was_own(at, place.record());
-        self.store.set(place, record.as_ref());
-        self.collect(at, path, place.record(), record.as_ref());
-        Ok(answer(*op, record.as_ref()))
+        self.store.set(place, record);
+        self.collect(at, path, place.record(), record);
+        Ok(Reply::Ok(answer(*op, record)))
     }
 
     /// Applies all the rules, and changes nothing. Returns what [`next_record`] does.
-    #[inline(always)]
     pub(super) fn decide(
         &self,
         at: Moment,
-        op: &Op<'_>,
+        op: Op<'_>,
         place: &Place<'_>,
     ) -> Result<Option<Record>, Refusal> {
-        let shown;
-        let old = match place.record() {
-            Some(stored) if stored.is_format_3 => {
-                shown = self.shown(place.parent, stored);
-                Some(&shown)
-            }
-            stored => stored,
-        };
+        let (general, shown) = (&op.general(), self.shown_if_old(place));
+        let old = shown.as_deref().or(place.record());
+        let new = self.propose(at, general, place, old)?;
+        self.check_fits(at, general, place.parent, old, new.as_ref()).map(|()| new)
+    }
+
+    /// Only a record of format 3 can be [shown](Self::shown) otherwise than it is stored.
+    #[inline(always)]
+    fn shown_if_old(&self, place: &Place<'_>) -> Option<Box<Record>> {
+        let stored = place.record().filter(|it| it.is_format_3)?;
+        Some(Box::new(self.shown(place.parent, stored)))
+    }
+
+    /// The [`next_record`] at a place that shows the record `old`.
+    #[inline(never)]
+    fn propose(
+        &self,
+        at: Moment,
+        general: &Op<'_>,
+        place: &Place<'_>,
+        old: Option<&Record>,
+    ) -> Result<Option<Record>, Refusal> {
         let has_entries = || self.weight_at(place).map(|weight| weight.names > 1);
-        let new = record_after(at, op, place.parent == DirectoryId::ROOT, old, has_entries)?;
-        self.check_room(at, place.parent, DirectoryId::ROOT, growth(old, new.as_ref()))?;
-        check_space(at.growth, old, new.as_ref())?;
-        if at.growth != Growth::Allowed
-            && overwrites(old, new.as_ref())
-            && self.keeps_overwrites(op.path())
-        {
+        record_after(at, general, place.parent == DirectoryId::ROOT, old, has_entries)
+    }
+
+    /// The rules for quotas and for memory.
+    #[inline(always)]
+    fn check_fits(
+        &self,
+        at: Moment,
+        op: &Op<'_>,
+        parent: DirectoryId,
+        old: Option<&Record>,
+        new: Option<&Record>,
+    ) -> Result<(), Refusal> {
+        self.check_room(at, parent, DirectoryId::ROOT, growth(old, new))?;
+        check_space(at.growth, old, new)?;
+        if at.growth != Growth::Allowed && overwrites(old, new) && self.keeps_overwrites(op.path()) {
             return Err(Error::NoSpace.into());
         }
-        Ok(new)
+        Ok(())
     }
 }
 
@@ -82,50 +108,44 @@ pub fn next_record(
     found: Option<&Found>,
 ) -> Result<Option<Record>, Refusal> {
     let has_entries = || found.map_or(Ok(false), Found::has_entries);
-    record_after(at, &op, is_top_level, found.map(|found| &found.record), has_entries)
+    record_after(at, &op.general(), is_top_level, found.map(|found| &found.record), has_entries)
 }
 
 /// The same, for a caller that has only borrowed the record.
 #[inline(always)]
 fn record_after(
     at: Moment,
-    op: &Op<'_>,
+    general: &Op<'_>,
     is_top_level: bool,
     old: Option<&Record>,
     has_entries: impl FnOnce() -> Result<bool, Refusal>,
 ) -> Result<Option<Record>, Refusal> {
-    match (op.general(), old) {
+    match (general, old) {
         (Op::Make { .. }, Some(_)) => Err(Error::Exists.into()),
         (Op::Make { kind: Kind::File | Kind::Symlink, .. }, None) if is_top_level => {
             Err(Error::Invalid.into())
         }
-        (Op::Make { kind, fields, .. }, None) => Ok(Some(new_record(at, kind, &fields))),
+        (Op::Make { kind, fields, .. }, None) => Ok(Some(new_record(at, *kind, fields))),
         (_, None) => Err(Error::NotFound.into()),
-        (Op::Update { fields, guard, .. }, Some(record)) => {
-            Ok(Some(updated(at, record, &fields, guard)?))
-        }
-        (Op::SetDirectory { mode, owner, mtime_ms, if_version, .. }, Some(record)) => {
+        (Op::Update { fields, guard, .. }, Some(record)) => updated(at, record, fields, *guard),
+        (&Op::SetDirectory { mode, owner, mtime_ms, if_version, .. }, Some(record)) => {
             if !record.is_directory() {
                 return Err(Error::NotADirectory.into());
             }
             let (mode, owner, mtime_ms) = (Some(mode), Some(owner), Some(mtime_ms));
             let guard = Guard { if_version: Some(if_version), ..Guard::default() };
-            Ok(Some(updated(
-                at,
-                record,
-                &Fields { mode, owner, mtime_ms, ..Fields::default() },
-                guard,
-            )?))
+            updated(at, record, &Fields { mode, owner, mtime_ms, ..Fields::default() }, guard)
         }
-        (Op::Remove { guard, .. }, Some(record)) => {
+        (&Op::Remove { guard, .. }, Some(record)) => {
             if has_entries()? {
                 return Err(Error::NotEmpty.into());
             }
             check_guard(record, guard, at.log_ms)?;
             Ok(None)
         }
-        (Op::Lease { if_id, action, .. }, Some(record)) => {
-            Ok(Some(Record { grant: next_grant(at, if_id, action, record)?, ..record.clone() }))
+        (&Op::Lease { if_id, action, .. }, Some(record)) => {
+            let grant = next_grant(at, if_id, action, record)?;
+            Ok(Some(Record { grant, details: record.details.clone(), ..*record }))
         }
         (_, Some(_)) => Err(Error::Invalid.into()),
     }
@@ -173,11 +193,11 @@ pub fn new_record(at: Moment, kind: Kind, fields: &Fields<'_>) -> Record {
 }
 
 #[inline(always)]
-fn updated(at: Moment, old: &Record, fields: &Fields<'_>, guard: Guard) -> Result<Record, Error> {
+fn updated(at: Moment, old: &Record, fields: &Fields<'_>, guard: Guard) -> Result<Option<Record>, Refusal> {
     match old.kind {
-        Kind::Directory if fields.size.is_some() => return Err(Error::IsADirectory),
+        Kind::Directory if fields.size.is_some() => return Err(Error::IsADirectory.into()),
         Kind::Symlink if fields.size.is_some() || fields.data.is_some() => {
-            return Err(Error::Invalid);
+            return Err(Error::Invalid.into());
         }
         _ => {}
     }
@@ -197,7 +217,7 @@ fn updated(at: Moment, old: &Record, fields: &Fields<'_>, guard: Guard) -> Resul
         details,
         ..Record::blank(old.kind, old.id)
     };
-    Ok(if format_3::governs(at) { format_3::changed(old, new) } else { new })
+    Ok(Some(if format_3::governs(at) { format_3::changed(old, new) } else { new }))
 }
 
 /// By how much a change of record raises the usage of the directories above.
@@ -237,6 +257,7 @@ fn check_growth(growth: Growth, old: &Record, new: &Record) -> Result<(), Error>
 
 /// The lease that `file` has after a lease operation. A new lease's token is the position at which
 /// it takes effect, so tokens rise in the order in which leases are given.
+#[inline(always)]
 fn next_grant(
     at: Moment,
     if_id: Option<u64>,

@@ -39,11 +39,13 @@ pub fn check_is_known(op: Op<'_>, options: Options) -> Result<(), Error> {
 }
 
 /// A new record, as it was made then.
+#[inline(always)]
 pub fn made(record: Record) -> Record {
     Record { version: 1, ctime_ms: record.mtime_ms, is_format_3: true, ..record }
 }
 
 /// The record `new`, as it was when it replaced `old` then.
+#[inline(always)]
 pub fn changed(old: &Record, new: Record) -> Record {
     // Only a forged vote can make this wrap, and no partition stores version 0.
     Record { version: old.version.wrapping_add(1).min(MAX_NUMBER), ..made(new) }

@@ -84,7 +84,7 @@ impl Namespace {
     }
 
     /// All of [`locate`](Self::locate) but the place, which is too large to be handed on.
-    fn owned_parent<'a>(
+    pub(super) fn owned_parent<'a>(
         &self,
         path: Path<'a>,
     ) -> Result<(DirectoryId, &Directory, &'a str), Refusal> {

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use gridlog_machine::cache::fetch_line;
 use gridlog_machine::{Reading, StateMachine, codec};
 
-use super::command::{Command, Refusal};
+use super::command::{Command, Parsed, Refusal};
 use super::old_versions::View;
 use super::{Namespace, OperationHeader};
 use crate::api::{
@@ -120,8 +120,8 @@ impl Namespace {
         result: &mut Vec<u8>,
     ) {
         self.check_partition();
-        let query = Command::parse(query).map_err(Refusal::from);
-        if let Err(refusal) = query.and_then(|query| self.query(listed, log_ms, query, result)) {
+        let answer = |query: &Parsed<'_, '_>| self.query(listed, log_ms, query, result);
+        if let Err(refusal) = Command::with_parsed(query, answer) {
             codec::append(&Reply::from(refusal), result);
         }
     }
@@ -132,10 +132,10 @@ impl Namespace {
         &self,
         listed: Option<DirectoryId>,
         log_ms: u64,
-        Command { op, path, .. }: Command<'_>,
+        &Parsed { op, path, .. }: &Parsed<'_, '_>,
         result: &mut Vec<u8>,
     ) -> Result<(), Refusal> {
-        let answer = match op {
+        let answer = match *op {
             Op::Stat { .. } if path.is_root() => Answer::Stat(ROOT),
             Op::Stat { .. } => return self.stat(log_ms, path).map(|it| append_stat(it, result)),
             Op::List { after, limit, .. } | Op::ListPart { after, limit, .. } => {

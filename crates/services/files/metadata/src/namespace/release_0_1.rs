@@ -121,7 +121,7 @@ impl Namespace {
                 room: self.free_room(place.parent, DirectoryId::ROOT),
                 growth: at.growth,
             }),
-            (_, Participant::First) => match self.decide(at, &op, &place) {
+            (_, Participant::First) => match self.decide(at, op, &place) {
                 Ok(record) => ReadSet::Volume(record),
                 Err(refusal) => ReadSet::Refused(error(refusal)),
             },

@@ -4,9 +4,11 @@
 //! [rename between partitions](super::transaction) uses them too. They run in the order that
 //! decides between errors: [`Rename::check`], then the quotas, then [`Rename::check_space`].
 
+use std::borrow::Borrow;
+
 use gridlog_machine::{Growth, LogFormat, Moment};
 
-use super::command::Refusal;
+use super::command::{Parsed, Refusal};
 use super::entry::{check_is_expected, check_token};
 use super::ownership::Found;
 use super::{Namespace, format_3, format_4};
@@ -26,22 +28,22 @@ pub struct Rename<'a> {
 }
 
 /// A rename that has passed the checks which come before the quotas.
-pub struct Move {
-    pub source: Found,
-    pub replaced: Option<Found>,
+pub struct Move<F = Found> {
+    pub source: F,
+    pub replaced: Option<F>,
     pub weight: Usage,
     /// By how much usage rises in the directories that are above the target but not the source.
     pub growth: Usage,
 }
 
-impl Move {
+impl<F: Borrow<Found>> Move<F> {
     /// The record that the entry must be given once it has moved, if that differs. A version from
     /// format 3 may be the same as that of an entry which had the new name before, so it is replaced.
     /// A directory notes the rename, for the [old entries](super::old_versions) below it. An old
     /// directory then shares its version with them, so it stays old, and its next move replaces that too.
     #[inline]
     pub fn renewed(&self, at: Moment) -> Option<Record> {
-        let record = &self.source.record;
+        let record = &self.source.borrow().record;
         ((record.is_format_3 || record.is_directory()) && !format_3::governs(at)).then(|| Record {
             version: if record.is_format_3 { at.commit.0 } else { record.version },
             moved_at: if record.is_directory() { at.commit.0 } else { 0 },
@@ -53,7 +55,12 @@ impl Move {
 
 impl<'a> Rename<'a> {
     pub fn parse(op: Op<'a>, from: Path<'a>) -> Result<Self, Error> {
-        let Op::Move { to, replace, guard, to_guard, .. } = op.general() else {
+        Self::of(&Parsed { op: &op, general: &op.general(), path: from, options: Default::default() })
+    }
+
+    #[inline(always)]
+    pub fn of(&Parsed { op, general, path: from, .. }: &Parsed<'_, 'a>) -> Result<Self, Error> {
+        let Op::Move { to, replace, guard, to_guard, .. } = *general else {
             return Err(Error::Invalid);
         };
         let to = Path::parse(to)?;
@@ -86,18 +93,19 @@ impl<'a> Rename<'a> {
     /// Checks the rename against the entries at its ends. Returns `None` if it succeeds by doing
     /// nothing.
     #[inline]
-    pub fn check(
+    pub fn check<F: Borrow<Found>>(
         &self,
         log_ms: u64,
         format: LogFormat,
-        source: Option<Found>,
-        replaced: Option<Found>,
-    ) -> Result<Option<Move>, Refusal> {
-        let source = source.ok_or(Error::NotFound)?;
+        given_source: Option<F>,
+        given_replaced: Option<F>,
+    ) -> Result<Option<Move<F>>, Refusal> {
+        let given_source = given_source.ok_or(Error::NotFound)?;
+        let (source, replaced) = (given_source.borrow(), given_replaced.as_ref().map(F::borrow));
         if replaced.is_some() && !self.replace {
             return Err(Error::Exists.into());
         }
-        let old = replaced.as_ref().map(|old| &old.record);
+        let old = replaced.map(|old| &old.record);
         let check_are_expected = || {
             check_is_expected(Some(&source.record), self.guard)?;
             check_is_expected(old, self.to_guard)
@@ -106,14 +114,14 @@ impl<'a> Rename<'a> {
             check_are_expected()?;
             return Ok(None);
         }
-        self.check_shape(&source, replaced.as_ref())?;
+        self.check_shape(source, replaced)?;
         self.check_volumes(source.record.kind, format)?;
         check_are_expected()?;
         check_token(source.record.live_grant(log_ms), self.guard.token)?;
         check_token(old.and_then(|old| old.live_grant(log_ms)), self.to_guard.token)?;
         let weight = source.weight()?;
-        let freed = replaced.as_ref().map_or(Ok(Usage::ZERO), |old| old.weight())?;
-        Ok(Some(Move { source, replaced, weight, growth: weight - freed }))
+        let freed = replaced.map_or(Ok(Usage::ZERO), |old| old.weight())?;
+        Ok(Some(Move { source: given_source, replaced: given_replaced, weight, growth: weight - freed }))
     }
 
     /// The answer, given the version that the entry has afterwards.
@@ -182,18 +190,21 @@ impl<'a> Rename<'a> {
 impl Namespace {
     /// Carries out a rename that needs no other partition.
     pub(super) fn rename(&mut self, at: Moment, rename: &Rename<'_>) -> Result<Answer, Refusal> {
-        let (from, to) = (self.locate(rename.from)?, self.locate(rename.to)?);
-        let source = self.found(&from);
+        let (parent, directory, name) = self.owned_parent(rename.from)?;
+        let from = self.store.place_in(parent, directory, name);
+        let (parent, directory, name) = self.owned_parent(rename.to)?;
+        let to = self.store.place_in(parent, directory, name);
+        let (source, replaced) = (&self.found(&from), &self.found(&to));
         let version = source.as_ref().map_or(0, |found| found.record.version);
-        let checked = rename.check(at.log_ms, at.format, source, self.found(&to))?;
+        let checked = rename.check(at.log_ms, at.format, source.as_ref(), replaced.as_ref())?;
         self.last_write.was_own(at, to.record());
         let Some(moved) = checked else { return Ok(rename.answer(version)) };
         let common = self.common_ancestor(rename, &from, &to);
         self.check_room(at, to.parent, common, moved.growth)?;
         let is_arriving = rename.crosses_volumes();
         let freed =
-            moved.replaced.as_ref().filter(|_| !(is_arriving && self.keeps_replaced(at, rename)));
-        rename.check_space(at.growth, &moved.source, freed, is_arriving)?;
+            moved.replaced.filter(|_| !(is_arriving && self.keeps_replaced(at, rename)));
+        rename.check_space(at.growth, moved.source, freed, is_arriving)?;
         if self.may_send_lease(at, rename) {
             if partition_of(rename.from.as_str()) != self.partition {
                 return Err(Redirect::NeedsHome.into());

@@ -139,7 +139,7 @@ impl Namespace {
     pub(super) fn check_may_collect(
         &self,
         at: Moment,
-        op: Op<'_>,
+        op: &Op<'_>,
         path: Path<'_>,
     ) -> Result<(), Error> {
         let begins = matches!(op, Op::CollectSet { collection: Some(_), .. });

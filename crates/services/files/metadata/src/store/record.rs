@@ -128,10 +128,10 @@ impl Record {
         Attributes { kind, id, size, mode, owner, group, mtime_ms, ctime_ms, version, lease: None }
     }
 
-    /// See [`Packed::charged_bytes`].
+    /// See [`Sizes::charged`].
     pub fn charged_bytes(&self) -> usize {
         let contents = (self.kind == Kind::Directory).then_some(DirectoryId::ROOT);
-        self.pack(contents, &mut PackBuffer::default()).charged_bytes()
+        self.pack(contents, &mut PackBuffer::default()).sizes().charged
     }
 
     /// Whether one that came from outside could have been made here.
@@ -148,12 +148,20 @@ impl Record {
     }
 
     /// Gives the record's encoding, and then `contents`, which is given exactly for a directory.
-    #[inline(always)]
     pub fn pack<'a>(
         &self,
         contents: Option<DirectoryId>,
         buffer: &'a mut PackBuffer,
     ) -> Packed<'a> {
+        self.pack_with_sizes(contents, buffer).0
+    }
+
+    #[inline(always)]
+    pub(super) fn pack_with_sizes<'a>(
+        &self,
+        contents: Option<DirectoryId>,
+        buffer: &'a mut PackBuffer,
+    ) -> (Packed<'a>, Sizes) {
         assert_eq!(contents.is_some(), self.kind == Kind::Directory);
         let details = self.details.encoded();
         if self.is_format_3 {
@@ -162,19 +170,23 @@ impl Record {
         let since_id = self.version.wrapping_sub(self.id);
         let since_mtime = zigzag(self.ctime_ms.wrapping_sub(self.mtime_ms));
         let flag = |flag: u8, is_set: bool| flag * u8::from(is_set);
-        buffer.short[0] = self.kind as u8
+        let flags = self.kind as u8
             | Flags::FORMAT_4
             | flag(Flags::GROUP, self.group != 0)
             | flag(Flags::VERSION, since_id != 0)
             | flag(Flags::CTIME, since_mtime != 0)
             | flag(Flags::LEASE, self.grant.is_some())
             | flag(Flags::DETAILS, details.is_some());
+        buffer.short[0] = flags;
         let mut to = Writer { bytes: &mut buffer.short, at: 1 };
         to.number(self.id);
+        let size_at = to.at;
         to.number(self.size | self.moved_at);
+        let size_field = size_at..to.at;
         to.number(self.mode.into());
         to.number(self.owner.into());
         to.number_unless_zero(self.group.into());
+        let times_at = to.at;
         to.number(self.mtime_ms);
         to.number_unless_zero(since_id);
         to.number_unless_zero(since_mtime);
@@ -183,6 +195,7 @@ impl Record {
             to.number(ends_ms);
             to.number(term_ms);
         }
+        let rest_at = to.at;
         if let Some(details) = details {
             to.number(details.len() as u64);
             if to.at + details.len() + DIRECTORY_ID_BYTES > SHORT_BYTES {
@@ -192,16 +205,16 @@ impl Record {
         }
         contents.iter().for_each(|DirectoryId(id)| to.copy(&id.to_le_bytes()));
         let length = to.at;
-        Packed(&buffer.short[..length])
+        (Packed(&buffer.short[..length]), Sizes::of(Flags(flags), size_field, times_at, length - rest_at))
     }
 
     #[inline(never)]
-    fn pack_on_heap<'a>(&self, contents: Option<DirectoryId>, to: &'a mut Vec<u8>) -> Packed<'a> {
+    fn pack_on_heap<'a>(&self, contents: Option<DirectoryId>, to: &'a mut Vec<u8>) -> (Packed<'a>, Sizes) {
         to.clear();
         to.reserve(SHORT_BYTES + self.details.encoded().map_or(0, <[u8]>::len));
         codec::append(self, to);
         to.extend(contents.iter().flat_map(|DirectoryId(id)| id.to_le_bytes()));
-        Packed(to)
+        (Packed(to), Packed(to).sizes())
     }
 }
 
@@ -273,6 +286,32 @@ impl<'a> de::Visitor<'a> for RecordVisitor {
     }
 }
 
+/// The memory that a record is counted as taking.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Sizes {
+    /// Its length, but with a fixed amount for each of its times, its version, its last rename and its
+    /// grant. A partition that is out of memory still lets sizes be lowered, directories be renamed and
+    /// leases be renewed, and those then add nothing that has not been counted.
+    pub charged: usize,
+    /// The length of its ID and its details, which a dead file's row takes over as they are.
+    pub lasting: usize,
+}
+
+impl Sizes {
+    /// For a record of format 4, in which `rest_bytes` follow the grant.
+    #[inline(always)]
+    fn of(flags: Flags, size_field: Range<usize>, times_at: usize, rest_bytes: usize) -> Sizes {
+        let if_set = |flag, bytes| bytes * usize::from(flags.has(flag));
+        let moved_at = if_set(Kind::Directory as u8, size_field.end - size_field.start - 1);
+        let dates = DATE_BYTES + if_set(Flags::CTIME, DATE_BYTES);
+        let fixed = dates + VERSION_BYTES + if_set(Flags::LEASE, GRANT_BYTES);
+        Sizes {
+            charged: times_at - moved_at + fixed + rest_bytes,
+            lasting: size_field.start - 1 + if_set(Flags::DETAILS, rest_bytes),
+        }
+    }
+}
+
 pub struct PackBuffer {
     short: [u8; SHORT_BYTES],
     long: Vec<u8>,
@@ -338,37 +377,36 @@ const WHOLE: &str = "only whole records are packed";
 pub struct Packed<'a>(pub &'a [u8]);
 
 impl<'a> Packed<'a> {
+    /// Gives what decoding [`logical`](Self::logical) would.
     pub fn unpack(self) -> Record {
-        self.unpack_in_line()
+        if self.is_format_3() { self.decode() } else { self.unpack_format_4().0 }
     }
 
-    /// Gives what decoding [`logical`](Self::logical) would.
+    /// Also gives the record's [`Sizes`].
     #[inline(always)]
-    pub(super) fn unpack_in_line(self) -> Record {
-        if self.is_format_3() {
-            return self.decode();
-        }
+    pub(super) fn unpack_format_4(self) -> (Record, Sizes) {
         let (flags, mut from) = (self.flags(), Reader { bytes: self.0, at: 1 });
         let kind = match flags.0 & Flags::KIND {
             0 => Kind::File,
             1 => Kind::Directory,
             _ => Kind::Symlink,
         };
-        let (id, size) = (from.number(), from.number());
+        let (id, size_at, size, mode_at) = (from.number(), from.at, from.number(), from.at);
         let (mode, owner) = (from.number() as u32, from.number() as u32);
         let group = from.number_if(flags.has(Flags::GROUP)) as u32;
-        let mtime_ms = from.number();
+        let (times_at, mtime_ms) = (from.at, from.number());
         let version = id.wrapping_add(from.number_if(flags.has(Flags::VERSION)));
         let since_mtime = from.number_if(flags.has(Flags::CTIME));
         let ctime_ms = mtime_ms.wrapping_add(since_mtime >> 1 ^ (since_mtime & 1).wrapping_neg());
         let grant = if flags.has(Flags::LEASE) { Some(read_grant(&mut from)) } else { None };
+        let sizes = Sizes::of(flags, size_at..mode_at, times_at, self.0.len() - from.at);
         let mut details = StoredDetails::default();
         if flags.has(Flags::DETAILS) {
             let length = from.number() as usize;
             details = StoredDetails::from_encoded(&self.0[from.at..][..length]);
         }
         let (size, moved_at) = if kind == Kind::Directory { (0, size) } else { (size, 0) };
-        Record {
+        let record = Record {
             kind,
             id,
             size,
@@ -382,7 +420,8 @@ impl<'a> Packed<'a> {
             grant,
             details,
             is_format_3: false,
-        }
+        };
+        (record, sizes)
     }
 
     #[cold]
@@ -445,32 +484,16 @@ impl<'a> Packed<'a> {
         &self.0[..self.0.len() - tail]
     }
 
-    /// The memory that the record is counted as taking: its length, but with a fixed amount for each of
-    /// its times, its version, its last rename and its grant. A partition that is out of memory still
-    /// lets sizes be lowered, directories be renamed and leases be renewed, and those then
-    /// add nothing that has not been counted.
-    #[inline(always)]
-    pub fn charged_bytes(self) -> usize {
-        let flags = self.flags();
-        if !flags.has(Flags::FORMAT_4) {
-            return self.charged_bytes_in_format_3();
-        }
+    pub(super) fn sizes(self) -> Sizes {
         let (size_field, times) = self.size_and_times();
-        let rest = match flags.has(Flags::DETAILS) {
+        if self.is_format_3() {
+            return Sizes { charged: self.charged_bytes_in_format_3(), lasting: size_field.start - 1 };
+        }
+        let rest_bytes = match self.flags().has(Flags::DETAILS) {
             true => self.details_bytes(),
-            false => DIRECTORY_ID_BYTES * usize::from(self.is_directory()),
+            false => self.0.len() - self.logical().len(),
         };
-        let dates = DATE_BYTES * (1 + usize::from(flags.has(Flags::CTIME)));
-        let grant = GRANT_BYTES * usize::from(flags.has(Flags::LEASE));
-        let moved_at = if self.is_directory() { size_field.len() - 1 } else { 0 };
-        times.at - moved_at + dates + VERSION_BYTES + grant + rest
-    }
-
-    /// The length of its ID and its details, which a dead file's row takes over as they are.
-    #[inline(always)]
-    pub(super) fn lasting_bytes(self) -> usize {
-        let details = if self.flags().has(Flags::DETAILS) { self.details_bytes() } else { 0 };
-        Reader { bytes: self.0, at: 1 }.skip() + details
+        Sizes::of(self.flags(), size_field, times.at, rest_bytes)
     }
 
     /// All that follows the grant.
@@ -637,7 +660,8 @@ mod tests {
         for _ in 0..100_000 {
             let record = random_record(rng);
             let contents = record.is_directory().then(|| DirectoryId(rng.random()));
-            let (packed, log_ms) = (record.pack(contents, buffer), 1 << rng.random_range(0..64));
+            let (packed, sizes) = record.pack_with_sizes(contents, buffer);
+            let log_ms = 1 << rng.random_range(0..64);
             assert_eq!(packed.logical(), codec::encode(&record));
             assert_eq!((packed.contents(), &packed.unpack()), (contents, &record));
             assert_eq!(packed.details(), record.details.encoded().unwrap_or(StoredDetails::EMPTY));
@@ -653,7 +677,8 @@ mod tests {
                 + DATE_BYTES * (1 + usize::from(has_ctime))
                 + VERSION_BYTES
                 + record.grant.map_or(0, |_| GRANT_BYTES);
-            assert_eq!(packed.charged_bytes(), expected);
+            assert_eq!(sizes.charged, expected);
+            assert_eq!([packed.sizes(), packed.unpack_format_4().1], [sizes; 2]);
         }
     }
 

@@ -63,7 +63,7 @@ impl Namespace {
             Op::Make { .. } | Op::Update { .. } | Op::Remove { .. } | Op::Lease { .. }
                 if !step.acquires() =>
             {
-                let new = self.decide(at, &step.op, place).ok()?;
+                let new = self.decide(at, step.op, place).ok()?;
                 new.as_ref().is_none_or(|it| !it.is_directory()).then_some(Write::Set(new))
             }
             Op::Move { .. } => {
