@@ -9,8 +9,7 @@ mod command;
 mod floor;
 mod generator;
 mod load;
-#[doc(hidden)]
-pub mod namespace;
+mod namespace;
 mod observe;
 mod part;
 mod random;
@@ -20,8 +19,7 @@ mod schedule;
 mod search;
 pub mod streams;
 mod tally;
-#[doc(hidden)]
-pub mod traffic;
+mod traffic;
 pub mod workload;
 
 use std::time::{Duration, SystemTime};
@@ -35,6 +33,12 @@ pub use recovery::{History, P99, Recovery};
 pub use schedule::Disturbance;
 pub use tally::{Side, TICK_MS, Tally, Tick};
 pub use traffic::Verb;
+
+/// A workload's files and requests without a cluster, for benchmarks of one component.
+pub mod offline {
+    pub use crate::namespace::{Step, imports};
+    pub use crate::traffic::{Action, Fate, FileTraffic, Request, ScenarioTraffic, Shared, ThreadInfo, Traffic};
+}
 
 fn unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()

@@ -5,8 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::anyhow;
-use gridlog_bench::namespace::{Step, imports};
-use gridlog_bench::traffic::{FileTraffic, Shared, Traffic};
+use gridlog_bench::offline::{FileTraffic, Shared, Step, Traffic, imports};
 use gridlog_bench::workload::Workload;
 use gridlog_machine::{Moment, Position, Route, StateMachine, codec};
 use gridlog_metadata::ImportItem;
