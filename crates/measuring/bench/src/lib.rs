@@ -37,7 +37,9 @@ pub use traffic::Verb;
 /// A workload's files and requests without a cluster, for benchmarks of one component.
 pub mod offline {
     pub use crate::namespace::{Step, imports};
-    pub use crate::traffic::{Action, Fate, FileTraffic, Request, ScenarioTraffic, Shared, ThreadInfo, Traffic};
+    pub use crate::traffic::{
+        Action, Fate, FileTraffic, Request, ScenarioTraffic, Shared, ThreadInfo, Traffic,
+    };
 }
 
 fn unix_time() -> Duration {

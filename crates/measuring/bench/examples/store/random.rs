@@ -6,8 +6,8 @@ use std::io::{self, Write};
 
 use gridlog_machine::{Growth, LogFormat, Moment, PartitionId, Position, codec};
 use gridlog_metadata::api::{
-    Answer, Collection, Fields, Guard, Kind, LeaseAction, Op, Options, ROOT_PARTITION, Reply, Xattrs,
-    decode_reply, partition_of,
+    Answer, Collection, Fields, Guard, Kind, LeaseAction, Op, Options, ROOT_PARTITION, Reply,
+    Xattrs, decode_reply, partition_of,
 };
 use rand::prelude::*;
 
@@ -78,8 +78,10 @@ impl Chooser {
             (15..18, _) => Op::Rename { from: path, to, replace: rng.random(), token, to_token },
             _ => Op::LeaseAcquire { path, ttl_ms: rng.random_range(0..40) },
         };
-        let data = vec![b'x'; if rng.random_ratio(1, 30) { 4096 } else { rng.random_range(0..150) }];
-        let names = ["a", "b"].map(|it| (it, rng.random::<bool>().then(|| &data[data.len() / 2..])));
+        let data =
+            vec![b'x'; if rng.random_ratio(1, 30) { 4096 } else { rng.random_range(0..150) }];
+        let names =
+            ["a", "b"].map(|it| (it, rng.random::<bool>().then(|| &data[data.len() / 2..])));
         let xattrs = Xattrs::from_iter(names.into_iter().filter(|_| rng.random_bool(0.2)));
         let data = rng.random::<bool>().then_some(&data[..]);
         let fields = Fields { size, mode, owner, group, mtime_ms, data, xattrs: xattrs.changes() };

@@ -63,7 +63,8 @@ mod tests {
 
     #[test]
     fn every_word_is_summed_once() {
-        let bytes = Vec::from_iter((0..1200u32).map(|it| (it.wrapping_mul(0x9e37_79b9) >> 24) as u8));
+        let bytes =
+            Vec::from_iter((0..1200u32).map(|it| (it.wrapping_mul(0x9e37_79b9) >> 24) as u8));
         let mut expected = 0u32;
         for (index, &word) in bytes.as_chunks().0.iter().enumerate() {
             assert_eq!(sum_of_words(&bytes[..4 * index]), expected);

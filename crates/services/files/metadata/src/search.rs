@@ -26,7 +26,8 @@ pub fn as_text(bytes: &[u8]) -> Option<&str> {
         vector(window, 0) | vector(window, 16) | vector(window, 32) | vector(window, 48)
     };
     if let Some(last) = bytes.last_chunk()
-        && bytes.as_chunks().0.iter().fold(any_in(last), |any, it| any | any_in(it)).to_bitmask() == 0
+        && bytes.as_chunks().0.iter().fold(any_in(last), |any, it| any | any_in(it)).to_bitmask()
+            == 0
     {
         // The library takes three times as long, since it copies the last bytes before it reads them.
         #[allow(unsafe_code)]

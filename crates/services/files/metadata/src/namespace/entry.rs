@@ -92,7 +92,8 @@ impl Namespace {
     ) -> Result<(), Refusal> {
         self.check_room(at, parent, DirectoryId::ROOT, growth(old, new))?;
         check_space(at.growth, old, new)?;
-        if at.growth != Growth::Allowed && overwrites(old, new) && self.keeps_overwrites(op.path()) {
+        if at.growth != Growth::Allowed && overwrites(old, new) && self.keeps_overwrites(op.path())
+        {
             return Err(Error::NoSpace.into());
         }
         Ok(())
@@ -193,7 +194,12 @@ pub fn new_record(at: Moment, kind: Kind, fields: &Fields<'_>) -> Record {
 }
 
 #[inline(always)]
-fn updated(at: Moment, old: &Record, fields: &Fields<'_>, guard: Guard) -> Result<Option<Record>, Refusal> {
+fn updated(
+    at: Moment,
+    old: &Record,
+    fields: &Fields<'_>,
+    guard: Guard,
+) -> Result<Option<Record>, Refusal> {
     match old.kind {
         Kind::Directory if fields.size.is_some() => return Err(Error::IsADirectory.into()),
         Kind::Symlink if fields.size.is_some() || fields.data.is_some() => {
@@ -334,7 +340,10 @@ pub fn answer(op: Op<'_>, record: Option<&Record>) -> Answer {
         (Op::Make { .. }, Some(&Record { id, .. })) => Answer::Made { id },
         (Op::Mkdir { .. } | Op::Create { .. }, Some(&Record { id, .. })) => Answer::Created { id },
         (
-            Op::SetAttr { .. } | Op::Update { .. } | Op::UpdateHeld { .. } | Op::SetDirectory { .. },
+            Op::SetAttr { .. }
+            | Op::Update { .. }
+            | Op::UpdateHeld { .. }
+            | Op::SetDirectory { .. },
             Some(&Record { version, .. }),
         ) => Answer::Changed { version },
         (_, Some(&Record { grant: Some(Grant { token, .. }), .. })) => Answer::Leased { token },

@@ -150,7 +150,8 @@ mod tests {
     #[test]
     fn a_path_is_taken_as_the_codec_takes_it_whatever_its_first_bytes_are() {
         let mut bytes = vec![0; 20_000];
-        for (first, length) in (0..=u16::MAX).flat_map(|it| [0, 1, 2, 200, 20_000].map(|n| (it, n))) {
+        for (first, length) in (0..=u16::MAX).flat_map(|it| [0, 1, 2, 200, 20_000].map(|n| (it, n)))
+        {
             bytes[..2].copy_from_slice(&first.to_le_bytes());
             let [mut ours, mut theirs] = [&bytes[..length]; 2];
             let taken = take_path(&mut ours).map(|it| (it.as_ptr_range(), ours.as_ptr_range()));

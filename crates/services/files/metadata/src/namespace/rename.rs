@@ -55,7 +55,12 @@ impl<F: Borrow<Found>> Move<F> {
 
 impl<'a> Rename<'a> {
     pub fn parse(op: Op<'a>, from: Path<'a>) -> Result<Self, Error> {
-        Self::of(&Parsed { op: &op, general: &op.general(), path: from, options: Default::default() })
+        Self::of(&Parsed {
+            op: &op,
+            general: &op.general(),
+            path: from,
+            options: Default::default(),
+        })
     }
 
     #[inline(always)]
@@ -121,7 +126,12 @@ impl<'a> Rename<'a> {
         check_token(old.and_then(|old| old.live_grant(log_ms)), self.to_guard.token)?;
         let weight = source.weight()?;
         let freed = replaced.map_or(Ok(Usage::ZERO), |old| old.weight())?;
-        Ok(Some(Move { source: given_source, replaced: given_replaced, weight, growth: weight - freed }))
+        Ok(Some(Move {
+            source: given_source,
+            replaced: given_replaced,
+            weight,
+            growth: weight - freed,
+        }))
     }
 
     /// The answer, given the version that the entry has afterwards.
@@ -202,8 +212,7 @@ impl Namespace {
         let common = self.common_ancestor(rename, &from, &to);
         self.check_room(at, to.parent, common, moved.growth)?;
         let is_arriving = rename.crosses_volumes();
-        let freed =
-            moved.replaced.filter(|_| !(is_arriving && self.keeps_replaced(at, rename)));
+        let freed = moved.replaced.filter(|_| !(is_arriving && self.keeps_replaced(at, rename)));
         rename.check_space(at.growth, moved.source, freed, is_arriving)?;
         if self.may_send_lease(at, rename) {
             if partition_of(rename.from.as_str()) != self.partition {

@@ -174,11 +174,12 @@ impl LeaseIndex {
 
     fn take(&mut self, key: Key, parent: DirectoryId, name: &[u8]) {
         let chunks = Arc::make_mut(&mut self.chunks);
-        let found = chunks.range_mut(..=Start(key, u64::MAX)).next_back().and_then(|(start, it)| {
-            let first = it.partition_point(|it| it.key < key);
-            let is_it = |it: &Leased| (it.key, it.parent, &*it.name) == (key, parent, name);
-            Some((*start, first + it[first..].iter().position(is_it)?, it))
-        });
+        let found =
+            chunks.range_mut(..=Start(key, u64::MAX)).next_back().and_then(|(start, it)| {
+                let first = it.partition_point(|it| it.key < key);
+                let is_it = |it: &Leased| (it.key, it.parent, &*it.name) == (key, parent, name);
+                Some((*start, first + it[first..].iter().position(is_it)?, it))
+            });
         // A search that finds its entry was not misled, and so needs no check.
         let Some((start, index, chunk)) = found else {
             self.from(key).next();

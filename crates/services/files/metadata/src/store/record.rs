@@ -205,11 +205,18 @@ impl Record {
         }
         contents.iter().for_each(|DirectoryId(id)| to.copy(&id.to_le_bytes()));
         let length = to.at;
-        (Packed(&buffer.short[..length]), Sizes::of(Flags(flags), size_field, times_at, length - rest_at))
+        (
+            Packed(&buffer.short[..length]),
+            Sizes::of(Flags(flags), size_field, times_at, length - rest_at),
+        )
     }
 
     #[inline(never)]
-    fn pack_on_heap<'a>(&self, contents: Option<DirectoryId>, to: &'a mut Vec<u8>) -> (Packed<'a>, Sizes) {
+    fn pack_on_heap<'a>(
+        &self,
+        contents: Option<DirectoryId>,
+        to: &'a mut Vec<u8>,
+    ) -> (Packed<'a>, Sizes) {
         to.clear();
         to.reserve(SHORT_BYTES + self.details.encoded().map_or(0, <[u8]>::len));
         codec::append(self, to);
@@ -487,7 +494,10 @@ impl<'a> Packed<'a> {
     pub(super) fn sizes(self) -> Sizes {
         let (size_field, times) = self.size_and_times();
         if self.is_format_3() {
-            return Sizes { charged: self.charged_bytes_in_format_3(), lasting: size_field.start - 1 };
+            return Sizes {
+                charged: self.charged_bytes_in_format_3(),
+                lasting: size_field.start - 1,
+            };
         }
         let rest_bytes = match self.flags().has(Flags::DETAILS) {
             true => self.details_bytes(),
