@@ -61,7 +61,7 @@ impl Chooser {
             let leased = self.leases.choose(&mut self.rng).unwrap().clone();
             (path, token) = (leased.0, Some(leased.1));
         }
-        let (path, bits) = (&path, if self.spread % 2 == 0 { 20 } else { 55 });
+        let (path, bits) = (&path, if self.spread.is_multiple_of(2) { 20 } else { 55 });
         let (size, names, mtime_ms) = (self.maybe(bits), self.maybe(14), self.maybe(54));
         let [mode, owner, group] = [0; 3].map(|_| self.maybe(32).map(|it| it as u32));
         let (rng, is_directory) = (&mut self.rng, !path.ends_with(char::is_numeric));

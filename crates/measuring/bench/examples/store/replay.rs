@@ -64,7 +64,10 @@ impl Partitions {
                 log_ms: it.at.log_ms,
                 query: it.bytes,
             }));
-            Namespace::read_all(&readings, |_, answer| Continue(answers.extend_from_slice(answer)));
+            Namespace::read_all(&readings, |_, answer| {
+                answers.extend_from_slice(answer);
+                Continue(())
+            });
         }
     }
 }

@@ -5,7 +5,7 @@
 //! directories are moved into them and the table is cut short. A large table is cut a little at a
 //! time, so that its partition never pauses for long. No client can observe this.
 
-use super::record::PackBuffer;
+use super::PackBuffer;
 use super::{Directory, DirectoryId, Packed, Store};
 
 /// Free places may take this fraction of the contents' bytes.

@@ -11,8 +11,8 @@ use std::{mem, thread};
 
 use serde::Deserialize;
 
+use super::PackBuffer;
 use super::checkpoint::{FORMAT, Limits, MAX_BLOCK_BYTES};
-use super::record::PackBuffer;
 use super::{Directory, DirectoryId, Packed, Record, Store, Summary, Usage};
 use crate::api::{Kind, MAX_NUMBER};
 use crate::hidden::is_hidden;

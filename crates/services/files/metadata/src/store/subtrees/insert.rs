@@ -3,7 +3,7 @@
 use gridlog_machine::codec;
 
 use super::Subtrees;
-use crate::store::record::PackBuffer;
+use crate::store::PackBuffer;
 use crate::store::{Directory, DirectoryId, Packed, Record, Store, Summary, Usage};
 use crate::tree::PageBuilder;
 
