@@ -121,6 +121,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Cheaper checks of memory](cheaper-checks-of-memory.md): a check for each entry, and quicker audits and checkpoints
 - [Cheaper transactions](cheaper-transactions.md): short votes, the lock table, early votes, and what still costs
 - [Fewer packets and wake-ups](fewer-packets.md): corking, pauses that follow the load, what limits production settings, and naps that gained nothing
+- [What a lane spends beside the store](lane-cost.md): sessions, a filter of locks, renames between partitions, and the flags of a build
 - [What sets the peak on one machine](what-sets-the-peak.md): switches flipped within one run, a checkpoint in one pass, and frontends that are processes
 
 **Checks, and what they found**
