@@ -62,11 +62,12 @@ pub(crate) fn word_sum(bytes: &[u8]) -> u64 {
     let Some(last) = bytes.last_chunk::<16>() else { return byte_sum(bytes).into() };
     let add = |sums: [u64; 2], chunk: &[u8; 16]| {
         let words = chunk.as_chunks().0;
-        [0, 1].map(|it| sums[it].wrapping_add(u64::from_le_bytes(words[it])))
+        [0, 1].map(|it| sums[it] ^ u64::from_le_bytes(words[it]))
     };
-    // The last chunk may overlap the one before. A bit that is counted twice is in two different places.
+    // The last chunk may overlap the one before. A bit that is counted twice is then whole bytes
+    // apart from itself, which the rotation by one bit cannot undo.
     let [low, high] = bytes[..bytes.len() - 1].as_chunks().0.iter().fold(add([0; 2], last), add);
-    low.wrapping_add(high.wrapping_mul(3))
+    low ^ high.rotate_left(1)
 }
 
 #[cfg(test)]

@@ -6,12 +6,13 @@
 //! Bits cannot be taken out of a Bloom filter. But transactions end in about the order in which they
 //! began, so there are two generations. New locks go into one while those of the other are released.
 
-use gridlog_machine::{Outline, alteration};
+use gridlog_machine::Outline;
+use gridlog_machine::checked::Checked;
 
 /// A generation has this many words for each command that holds locks when it begins, within these bounds.
 const WORDS_PER_COMMAND: usize = 16;
 const LEAST_WORDS: usize = 32;
-const MOST_WORDS: usize = 2048;
+const MOST_WORDS: usize = 1024;
 /// The parts of a hash that choose four bits in its word.
 const BIT_SHIFTS: [u32; 4] = [58, 52, 46, 40];
 
@@ -20,38 +21,33 @@ const BIT_SHIFTS: [u32; 4] = [58, 52, 46, 40];
 #[derive(Clone, Debug, Default)]
 pub(super) struct Filter {
     generations: [Generation; 2],
-    newer: usize,
+    newer: bool,
     /// The commands whose locks have no outline. While there is one, the filter rules nothing out.
-    unfiltered: usize,
+    unfiltered: Checked<usize>,
 }
 
-/// Where a command is counted.
+/// The generation in which a command is counted, if any.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Membership(Option<u8>);
+pub(super) struct Membership(Checked<Option<bool>>);
 
-/// Invariant: it has no words unless it has commands, and then a power of two. `sum` is their wrapping sum.
+/// Invariant: it has no words unless it has commands, and then a power of two.
 #[derive(Clone, Debug, Default)]
 struct Generation {
-    words: Vec<u64>,
-    sum: u64,
-    commands: usize,
+    /// Each word is kept twice, and a bit counts if either copy has it. So bad memory hides no lock.
+    words: Vec<[u64; 2]>,
+    commands: Checked<usize>,
 }
 
 impl Filter {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.commands() == 0
-    }
-
-    #[inline]
-    fn commands(&self) -> usize {
-        self.generations[0].commands + self.generations[1].commands + self.unfiltered
+        *self.unfiltered.checked() == 0 && self.generations.iter().all(Generation::is_empty)
     }
 
     /// If not, no granted lock overlaps those that have this outline.
     #[inline]
     pub fn may_meet(&self, outline: &Outline) -> bool {
-        let Some(probes) = outline.probes().filter(|_| self.unfiltered == 0) else {
+        let Some(probes) = outline.probes().filter(|_| *self.unfiltered.checked() == 0) else {
             return !self.is_empty();
         };
         self.generations[0].has_any(probes) || self.generations[1].has_any(probes)
@@ -59,60 +55,56 @@ impl Filter {
 
     pub fn add(&mut self, outline: &Outline) -> Membership {
         let Some(marks) = outline.marks() else {
-            self.unfiltered += 1;
-            return Membership(None);
+            *self.unfiltered.edit() += 1;
+            return Membership(Checked::new(None));
         };
-        if self.generations[1 - self.newer].commands == 0 {
-            self.newer = 1 - self.newer;
+        self.newer ^= self.generations[usize::from(!self.newer)].is_empty();
+        let held: usize = self.generations.iter().map(|it| *it.commands).sum();
+        let Generation { words, commands } = &mut self.generations[usize::from(self.newer)];
+        if words.is_empty() {
+            let wanted = WORDS_PER_COMMAND.saturating_mul(held).clamp(LEAST_WORDS, MOST_WORDS);
+            *words = vec![[0; 2]; wanted.next_power_of_two()];
         }
-        let wanted_words = (WORDS_PER_COMMAND * self.commands()).clamp(LEAST_WORDS, MOST_WORDS);
-        let Generation { words, sum, commands } = &mut self.generations[self.newer];
-        if *commands == 0 {
-            *words = vec![0; wanted_words.next_power_of_two()];
-        }
-        *commands += 1;
+        *commands.edit() += 1;
         for mark in marks {
             let index = index_of(mark, words);
-            let word = words[index] | bits_of(mark);
-            *sum = sum.wrapping_add(word - words[index]);
-            words[index] = word;
+            words[index] = words[index].map(|copy| copy | bits_of(mark));
         }
-        Membership(Some(self.newer as u8))
+        Membership(Checked::new(Some(self.newer)))
     }
 
-    /// It [reports](alteration) if a generation that ends here was altered while it was in use.
     pub fn remove(&mut self, Membership(generation): Membership) {
-        let Some(index) = generation else { return self.unfiltered -= 1 };
-        let generation = &mut self.generations[usize::from(index)];
-        generation.commands -= 1;
-        if generation.commands == 0 && !std::mem::take(generation).is_intact() {
-            alteration::report("the filter of a partition's locks does not match its checksum");
+        let Some(index) = *generation.checked() else {
+            return self.unfiltered.set(self.unfiltered.saturating_sub(1));
+        };
+        let Generation { words, commands } = &mut self.generations[usize::from(index)];
+        commands.set(commands.saturating_sub(1));
+        if **commands == 0 {
+            *words = Vec::new();
         }
-    }
-
-    pub fn is_intact(&self) -> bool {
-        self.generations.iter().all(Generation::is_intact)
     }
 }
 
 impl Generation {
     #[inline]
+    fn is_empty(&self) -> bool {
+        self.words.is_empty() && *self.commands == 0
+    }
+
+    #[inline]
     fn has_any(&self, probes: &[u64]) -> bool {
         // One bit rules out nearly every probe, and costs a third of all four.
         let has = |&probe: &u64| {
-            let word = self.words[index_of(probe, &self.words)];
+            let [one, other] = self.words[index_of(probe, &self.words)];
+            let word = one | other;
             word >> (probe >> BIT_SHIFTS[0] & 63) & 1 == 1 && !word & bits_of(probe) == 0
         };
-        !self.words.is_empty() && probes.iter().any(has)
-    }
-
-    fn is_intact(&self) -> bool {
-        self.words.iter().copied().fold(0, u64::wrapping_add) == self.sum
+        if self.words.is_empty() { *self.commands > 0 } else { probes.iter().any(has) }
     }
 }
 
 #[inline]
-fn index_of(hash: u64, words: &[u64]) -> usize {
+fn index_of(hash: u64, words: &[[u64; 2]]) -> usize {
     (hash >> Outline::LOWEST_MIXED_BIT) as usize & (words.len() - 1)
 }
 
@@ -125,7 +117,7 @@ fn bits_of(hash: u64) -> u64 {
 mod tests {
     use std::collections::VecDeque;
 
-    use gridlog_machine::Locks;
+    use gridlog_machine::{Locks, alteration};
 
     use super::*;
 
@@ -164,12 +156,27 @@ mod tests {
     }
 
     #[test]
-    fn an_altered_bit_fails_an_audit_and_is_reported_when_its_generation_ends() {
+    fn no_one_altered_bit_hides_a_lock() {
+        let mut sound = Filter::default();
+        sound.add(&outline(1));
+        for bit in 0..2 * 64 * LEAST_WORDS {
+            let mut filter = sound.clone();
+            filter.generations[usize::from(filter.newer)].words.as_flattened_mut()[bit / 64] ^=
+                1 << (bit % 64);
+            assert!(filter.may_meet(&outline(1)), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn an_altered_count_is_reported_before_it_lets_a_command_pass() {
         let mut filter = Filter::default();
-        let membership = filter.add(&outline(1));
-        filter.generations[filter.newer].words[3] ^= 4;
-        assert!(!filter.is_intact());
-        filter.remove(membership);
+        let [first, _] = [1, 2].map(|_| filter.add(&outline(1)));
+        filter.generations.iter_mut().for_each(|it| *it.commands.spoil() ^= 1);
+        assert!(!filter.is_empty() && filter.may_meet(&outline(1)));
+        filter.remove(first);
+        assert!(alteration::take().is_some());
+        *filter.unfiltered.spoil() ^= 1;
+        filter.may_meet(&outline(2));
         assert!(alteration::take().is_some());
     }
 }
