@@ -13,6 +13,7 @@ const LONG_NAME_COVERS: usize = MAX_NAME_BYTES.div_ceil(2);
 pub struct Path<'a>(&'a str);
 
 impl<'a> Path<'a> {
+    #[inline]
     pub fn parse(text: &'a str) -> Result<Self, Error> {
         Self::parse_up_to(MAX_PATH_BYTES, text)
     }

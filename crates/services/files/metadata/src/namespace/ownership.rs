@@ -56,6 +56,7 @@ impl Namespace {
     }
 
     /// The same, for a path with which `whole` begins.
+    #[inline(always)]
     fn resolve_start(&self, whole: Path<'_>, path: Path<'_>) -> Result<DirectoryId, Refusal> {
         // The catalogue's volumes are copies, with nothing in them.
         if self.partition == ROOT_PARTITION && !path.is_root() {
@@ -90,7 +91,8 @@ impl Namespace {
     ) -> Result<(DirectoryId, &Directory, &'a str), Refusal> {
         let (above, name) = path.split_last().ok_or(Error::Invalid)?;
         let parent = self.resolve_start(path, above)?;
-        Ok((parent, self.if_name_is_owned(parent, name)?, name))
+        let directory = self.store.resolved_directory(parent);
+        self.check_owns(parent, directory, name).map(|()| (parent, directory, name))
     }
 
     /// The place of `name` in `parent`, if this partition owns it.
@@ -100,14 +102,20 @@ impl Namespace {
         parent: DirectoryId,
         name: &'a str,
     ) -> Result<Place<'a>, Refusal> {
-        Ok(self.store.place_in(parent, self.if_name_is_owned(parent, name)?, name))
+        let directory = self.store.directory(parent);
+        self.check_owns(parent, directory, name)?;
+        Ok(self.store.place_in(parent, directory, name))
     }
 
     #[inline(always)]
-    fn if_name_is_owned(&self, parent: DirectoryId, name: &str) -> Result<&Directory, Refusal> {
-        let directory = self.store.directory(parent);
-        let is_owned = self.owns_name_in(parent, directory, name) || name == ASIDE;
-        if is_owned { Ok(directory) } else { Err(Redirect::Misrouted.into()) }
+    pub(super) fn check_owns(
+        &self,
+        id: DirectoryId,
+        parent: &Directory,
+        name: &str,
+    ) -> Result<(), Refusal> {
+        let is_owned = self.owns_name_in(id, parent, name) || name == ASIDE;
+        if is_owned { Ok(()) } else { Err(Redirect::Misrouted.into()) }
     }
 
     #[inline]

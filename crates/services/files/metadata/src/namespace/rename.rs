@@ -25,6 +25,7 @@ pub struct Rename<'a> {
     to_guard: Guard,
     /// Whether its answer has the version.
     is_general: bool,
+    crosses_volumes: bool,
 }
 
 /// A rename that has passed the checks which come before the quotas.
@@ -72,12 +73,15 @@ impl<'a> Rename<'a> {
         if from.is_root() || to.is_root() {
             return Err(Error::Invalid);
         }
-        Ok(Rename { from, to, replace, guard, to_guard, is_general: matches!(op, Op::Move { .. }) })
+        let is_general = matches!(op, Op::Move { .. });
+        Ok(Rename { replace, to_guard, is_general, ..Rename::to_free_name(from, to, guard) })
     }
 
     /// A leg of a compound write. Either path may be [hidden](crate::hidden).
+    #[inline(always)]
     pub fn to_free_name(from: Path<'a>, to: Path<'a>, guard: Guard) -> Self {
-        Rename { from, to, replace: false, guard, to_guard: Guard::default(), is_general: true }
+        let (to_guard, crosses_volumes) = (Guard::default(), from.volume() != to.volume());
+        Rename { from, to, replace: false, guard, to_guard, is_general: true, crosses_volumes }
     }
 
     pub fn has_guards(&self) -> bool {
@@ -85,7 +89,7 @@ impl<'a> Rename<'a> {
     }
 
     pub fn crosses_volumes(&self) -> bool {
-        self.from.volume() != self.to.volume()
+        self.crosses_volumes
     }
 
     /// The depth of the lowest directory above both ends. Usage cannot rise there or higher up, so
@@ -202,7 +206,12 @@ impl Namespace {
     pub(super) fn rename(&mut self, at: Moment, rename: &Rename<'_>) -> Result<Answer, Refusal> {
         let (parent, directory, name) = self.owned_parent(rename.from)?;
         let from = self.store.place_in(parent, directory, name);
-        let (parent, directory, name) = self.owned_parent(rename.to)?;
+        let (parent, directory, name) = match rename.to.split_last() {
+            Some((above, name)) if above == rename.from.parent() => {
+                self.check_owns(parent, directory, name).map(|()| (parent, directory, name))?
+            }
+            _ => self.owned_parent(rename.to)?,
+        };
         let to = self.store.place_in(parent, directory, name);
         let (source, replaced) = (&self.found(&from), &self.found(&to));
         let version = source.as_ref().map_or(0, |found| found.record.version);

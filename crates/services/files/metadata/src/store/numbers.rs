@@ -3,6 +3,8 @@
 //! The codec takes a branch for each byte, and the lengths of sizes and owners cannot be predicted.
 //! This is only for bytes that the store has packed or validated itself.
 
+use std::num::NonZero;
+
 use gridlog_machine::codec;
 
 /// The bit of each byte which says that another follows.
@@ -54,6 +56,15 @@ impl Reader<'_> {
         let word = self.bytes[start..].first_chunk().expect("it starts no later than the last");
         u64::from_le_bytes(*word) >> (8 * (self.at - start))
     }
+}
+
+/// Where the number that ends at `end` begins. It must follow another. `None` if it has more than eight
+/// bytes, or ends within the first word.
+#[inline(always)]
+pub fn start_of_number(bytes: &[u8], end: usize) -> Option<usize> {
+    let before_last = bytes.get(..end.checked_sub(1)?)?.last_chunk()?;
+    let ends = NonZero::new(!u64::from_le_bytes(*before_last) & CONTINUES)?;
+    Some(end - 1 - ends.leading_zeros() as usize / 8)
 }
 
 #[cold]

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use gridlog_machine::codec;
 
-use super::numbers::{Reader, Writer, append_number};
+use super::numbers::{Reader, Writer, append_number, start_of_number};
 use super::{DirectoryId, Grant, Record, StoredDetails, Usage};
 use crate::api::{Flags, Kind, Lease};
 
@@ -324,8 +324,7 @@ impl<'a> Packed<'a> {
 
     /// All that follows the grant.
     fn details_bytes(self) -> usize {
-        let mut from = self.size_and_times().1;
-        self.skip_times(&mut from);
+        let mut from = self.after_times();
         self.flags().has(Flags::LEASE).then(|| read_grant(&mut from));
         self.0.len() - from.at
     }
@@ -342,12 +341,22 @@ impl<'a> Packed<'a> {
         (size_field, from)
     }
 
-    /// Passes the times and the version, in format 4.
+    /// A reader at the grant, or at what follows in its absence, in format 4.
     #[inline(always)]
-    fn skip_times(self, from: &mut Reader<'_>) {
+    fn after_times(self) -> Reader<'a> {
+        let mut from = self.size_and_times().1;
         from.skip();
         from.number_if(self.flags().has(Flags::VERSION));
         from.number_if(self.flags().has(Flags::CTIME));
+        from
+    }
+
+    /// Where the grant begins, if it is the end of the record. It has fewer numbers than come before it.
+    #[inline(always)]
+    fn grant_from_end(self) -> Option<usize> {
+        let ends_in_grant = self.0[0] & (Kind::Directory as u8 | Flags::DETAILS | Flags::LEASE);
+        let end = Some(self.0.len()).filter(|_| ends_in_grant == Flags::LEASE)?;
+        (0..3).try_fold(end, |end, _| start_of_number(self.0, end))
     }
 
     /// The version counts as what it takes, and the date as at least a present one.
@@ -406,9 +415,13 @@ impl<'a> Packed<'a> {
 
     /// Copies the fields that clients see as they are, and makes a lease of the grant.
     fn splice_attributes(self, log_ms: u64, to: &mut Vec<u8>) {
-        let ((size_field, mut from), start) = (self.size_and_times(), to.len());
-        self.skip_times(&mut from);
+        let start = to.len();
+        let mut from = match self.grant_from_end() {
+            Some(at) => Reader { bytes: self.0, at },
+            None => self.after_times(),
+        };
         if self.is_directory() {
+            let size_field = self.size_and_times().0;
             to.extend_from_slice(&self.0[..size_field.start]);
             to.push(0);
             to.extend_from_slice(&self.0[size_field.end..from.at]);

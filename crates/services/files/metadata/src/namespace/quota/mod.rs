@@ -50,7 +50,12 @@ impl Namespace {
     /// How much more fits in each directory from `parent` up to, but not including, `stop`.
     #[inline]
     pub(super) fn free_room(&self, parent: DirectoryId, stop: DirectoryId) -> Usage {
-        self.store.least_room(parent, stop, |directory| self.free_room_in(directory))
+        self.store.least_room(
+            parent,
+            stop,
+            #[inline(always)]
+            |directory| self.free_room_in(directory),
+        )
     }
 
     /// Checks that `growth` fits in the [`free_room`](Self::free_room).
