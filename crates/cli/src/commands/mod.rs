@@ -5,7 +5,10 @@ mod files;
 mod gateway;
 mod import;
 mod kv;
+mod past;
 mod pipe;
+mod remains;
+mod rollback;
 mod split;
 mod stream;
 mod volume;
@@ -28,6 +31,8 @@ pub enum Command {
     Pipe(pipe::Args),
     Watch(watch::Args),
     Import(import::Args),
+    Rollback(rollback::Args),
+    Remains(remains::Args),
     Volume(volume::Args),
     Split(split::Args),
     Stream(stream::Args),
@@ -49,6 +54,8 @@ impl Commands for Command {
             Command::Pipe(args) => pipe::run(args, config),
             Command::Watch(args) => watch::run(args, config),
             Command::Import(args) => import::run(args, config),
+            Command::Rollback(args) => rollback::run(args, config),
+            Command::Remains(args) => remains::run(args, config),
             Command::Volume(args) => volume::run(args, config),
             Command::Split(args) => split::run(args, config),
             Command::Stream(args) => stream::run(args, config),

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{
     Answer, Error, Guard, Kind, LeaseAction, MAX_KEEP_S, MAX_NAME_BYTES, MAX_NUMBER, Op, Options,
-    ROOT_PARTITION, Redirect, Reply, decode_options,
+    ROOT_PARTITION, Redirect, Reply, Scan, decode_options,
 };
 use crate::path::Path;
 use crate::store::append_number;
@@ -62,6 +62,17 @@ impl<'a> Command<'a> {
         run(&Parsed { op, general, path: Self::path_of(op)?, options })
     }
 
+    /// The same for a query. Only a [`Scan`] makes that differ from a command.
+    #[inline(always)]
+    pub fn with_parsed_query<T, E: From<Error>>(
+        bytes: &'a [u8],
+        run: impl FnOnce(&Parsed<'_, 'a>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let Some(op) = Scan::decode(bytes) else { return Self::with_parsed(bytes, run) };
+        Self::check_numbers(&op)?;
+        Command { op, path: Self::path_of(&op)?, options: Options::default() }.lend(run)
+    }
+
     pub fn lend<T>(&self, run: impl FnOnce(&Parsed<'_, 'a>) -> T) -> T {
         let Command { ref op, path, options } = *self;
         run(&Parsed { op, general: &op.general(), path, options })
@@ -97,6 +108,7 @@ pub fn is_compound(op: &Op<'_>) -> bool {
             | Op::CollectSet { .. }
             | Op::CollectAbandon { .. }
             | Op::Undelete { .. }
+            | Op::Revive { .. }
     )
 }
 
@@ -123,6 +135,12 @@ fn is_in_range(op: &Op<'_>, general: &Op<'_>) -> bool {
         }
         Op::CollectForget { path, receipt } => is_volume(path) && receipt.is_in_range(),
         Op::Undelete { id, .. } => id <= MAX_NUMBER,
+        Op::Revive { row, fields, if_version, .. } => {
+            fields.are_in_range() && fit(&[Some(row.position), Some(row.id), if_version])
+        }
+        Op::Remains { path, from, .. } => {
+            is_volume(path) && fit(&[Some(from.position), Some(from.id)])
+        }
         Op::Move { guard, to_guard, .. } | Op::Exchange { guard, to_guard, .. } => {
             guard.is_in_range() && to_guard.is_in_range()
         }
@@ -139,6 +157,7 @@ fn is_in_range(op: &Op<'_>, general: &Op<'_>) -> bool {
         | Op::ListPart { after, limit, .. }
         | Op::ListFull { after, limit, .. }
         | Op::ListFullPart { after, limit, .. } => limit != Some(0) && is_short(after),
+        Op::Scan { scan, .. } => scan.fault().is_none(),
         Op::Routes { after, .. } => is_short(after),
         Op::Transfer { start, end, to, .. } => is_range(start, end) && to != ROOT_PARTITION,
         Op::Survey { start, end, .. } | Op::Sizes { start, end, .. } => is_range(start, end),

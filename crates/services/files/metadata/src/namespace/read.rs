@@ -121,13 +121,12 @@ impl Namespace {
     ) {
         self.check_partition();
         let answer = |query: &Parsed<'_, '_>| self.query(listed, log_ms, query, result);
-        if let Err(refusal) = Command::with_parsed(query, answer) {
+        if let Err(refusal) = Command::with_parsed_query(query, answer) {
             codec::append(&Reply::from(refusal), result);
         }
     }
 
     /// Appends the answer to a query to `result`, or appends nothing and returns a refusal.
-    #[inline(always)]
     fn query(
         &self,
         listed: Option<DirectoryId>,
@@ -150,6 +149,7 @@ impl Namespace {
                 let directory = listed.map_or_else(|| self.resolve(path), Ok)?;
                 self.list_full(log_ms, directory, after, limit)?
             }
+            Op::Scan { scan, is_full } => return self.scan(log_ms, (path, scan), is_full, result),
             Op::QuotaGet { .. } => self.quota(path)?,
             Op::Routes { after, extra_bytes, .. } => {
                 self.routes(path, after.unwrap_or(""), extra_bytes)?
@@ -159,6 +159,9 @@ impl Namespace {
                 let reply = self.list_dead(log_ms, path.name(), after, min_age_s, limit);
                 codec::append(&reply, result);
                 return Ok(());
+            }
+            Op::Remains { from, limit, .. } => {
+                Answer::Remains(self.remains(log_ms, path.name(), from, limit)?.into())
             }
             Op::NeedsReaping => {
                 self.needs_reaper(log_ms).then_some(Answer::Done).ok_or(Error::NotFound)?

@@ -73,6 +73,7 @@ impl Service {
         };
         owners.extend(op.route().partitions().iter().filter(|&&id| id == ROOT_PARTITION));
         owners.extend(matches!(op, Op::Undelete { .. }).then(|| partition_of(op.path())));
+        owners.extend(if let Op::Revive { row, .. } = op { Some(row.queue) } else { None });
         let route = Route::many(owners);
         if route.partitions().len() == 1 { Route::One(route.first()) } else { route }
     }
@@ -101,7 +102,7 @@ impl Service {
         }
     }
 
-    fn owner_in(&mut self, directory: &str, name: &str) -> PartitionId {
+    pub fn owner_in(&mut self, directory: &str, name: &str) -> PartitionId {
         let Answer::Routes(mut routes) = self.ask_home(Op::Routes {
             path: directory,
             after: Some(name),
