@@ -1,8 +1,6 @@
 //! A vector whose clones share their memory.
 
 use std::ops::{Index, IndexMut};
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_machine::cache::fetch_line;
 use smallvec::{SmallVec, smallvec};
@@ -34,49 +32,15 @@ pub struct Table<T> {
     /// Nearly every table has one group, and holding that in place saves a lookup a cache miss.
     groups: SmallVec<[Level<Level<T>>; 1]>,
     len: usize,
-    edition: Edition,
-}
-
-/// Zero, until it is asked for.
-#[derive(Default)]
-struct Edition(AtomicU64);
-
-impl Clone for Edition {
-    fn clone(&self) -> Self {
-        Edition::default()
-    }
 }
 
 impl<T: Shared> Table<T> {
     pub fn of(first: T) -> Self {
-        Table { groups: smallvec![single(single(first))], len: 1, edition: Edition::default() }
+        Table { groups: smallvec![single(single(first))], len: 1 }
     }
 
     pub fn len(&self) -> usize {
         self.len
-    }
-
-    /// A number that no other table has had. The table loses it when an item is removed, or is lent by
-    /// [`IndexMut`].
-    #[inline(always)]
-    pub fn edition(&self) -> u64 {
-        static NEXT: AtomicU64 = AtomicU64::new(1);
-        if self.edition.0.load(Relaxed) == 0 {
-            self.edition.0.store(NEXT.fetch_add(1, Relaxed), Relaxed);
-        }
-        self.edition.0.load(Relaxed)
-    }
-
-    #[inline(always)]
-    pub fn is_edition(&self, edition: u64) -> bool {
-        self.edition.0.load(Relaxed) == edition
-    }
-
-    /// As [`IndexMut`], for a change that leaves the [edition](Self::edition) as it is.
-    #[inline(always)]
-    pub fn keeping_edition(&mut self, index: usize) -> &mut T {
-        let (group, chunk, offset) = split(index);
-        &mut unshare(self.chunk_mut(group, chunk))[offset]
     }
 
     pub fn push(&mut self, item: T) {
@@ -97,7 +61,7 @@ impl<T: Shared> Table<T> {
         self.groups.truncate(group + 1);
         cut_after(&mut self.groups[group], chunk);
         cut_after(self.chunk_mut(group, chunk), offset);
-        (self.len, self.edition) = (len, Edition::default());
+        self.len = len;
     }
 
     /// For a caller that looks up several items.
@@ -171,8 +135,8 @@ impl<T> Index<usize> for Table<T> {
 impl<T: Shared> IndexMut<usize> for Table<T> {
     #[inline(always)]
     fn index_mut(&mut self, index: usize) -> &mut T {
-        self.edition = Edition::default();
-        self.keeping_edition(index)
+        let (group, chunk, offset) = split(index);
+        &mut unshare(self.chunk_mut(group, chunk))[offset]
     }
 }
 
