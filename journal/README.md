@@ -20,6 +20,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [One rule to keep logs apart](keeping-logs-apart.md)
 - [Log time](log-time.md), and three ways in which a lease could have been shortened
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
+- [Three large servers](servers.md): several members in one process, the beat, pinning, and what slow requests wait for
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures
 - [Which test carries out each remedy](remedies-of-health.md) that `gridlog health` names
 - [Cut links](cut-links.md): falling back from the short path, and a leader that gives way
@@ -50,7 +51,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Commands for two partitions](partitions-and-halves.md), and [sharing them between tenants](sharing-transactions.md)
 - [Spreading one directory tree over many partitions](one-tree.md): the overall design
 - [How a partition holds a part of a tree](split-directories.md), and [exact quotas over many partitions](escrow-and-counts.md)
-- [Deciding where to cut a volume](planner.md), [a planner that cannot stick](a-planner-that-cannot-stick.md), [making one tree fast](one-tree-rates.md), [one tree for any workload](one-tree-for-any-workload.md), [spreading under load](spreading-under-load.md), and [spread or whole](spread-or-whole.md)
+- [Deciding where to cut a volume](planner.md), [a planner that cannot stick](a-planner-that-cannot-stick.md), [making one tree fast](one-tree-rates.md), [one tree for any workload](one-tree-for-any-workload.md), [spreading under load](spreading-under-load.md), [spread or whole](spread-or-whole.md), and [judging cuts](judging-cuts.md)
 - [The shard of the home partition as a bottleneck](home-shard.md)
 - [One volume at the peak](one-tree-at-the-peak.md), and a congestion collapse of repeated votes
 - [Regrouping the replica](regrouping-the-replica.md), with a table of the old words that earlier entries use
@@ -109,7 +110,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The baseline](baseline.md), and the earlier figures [on one machine](figures-on-one-machine.md) and [on many](figures-on-many-machines.md), whose raw reports are in [`results/`](results)
 - [Winning back the tail](winning-back-the-tail.md): a shorter walk for the state hash, fewer checkpoints, and why the hash is not sliced
 - [The baseline](baseline.md)
-- [The load generator](load-generator.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
+- [The load generator](load-generator.md), [what a request costs on the client's side](cheaper-clients.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
 - [What makes the tail](the-tail.md)
 - The bottlenecks in turn, [on one machine](one-machine-bottlenecks.md) and [between machines](many-machines.md)
 - [A cheaper replica](a-cheaper-replica.md): reads, replies and memory
@@ -142,6 +143,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Checking the executor's threads](thread-schedules.md)
 - [Importing hostile names](importing-hostile-names.md), and [requests that never left the client](unsent-requests.md)
 - [Listing a tree that is being renamed](export-under-renames.md)
+- [A recursive list](scan.md)
 - [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
 - [An independent check, from outside](outside-check.md), and [which promises held in which run](checking-the-promises.md)
 - [The outside check of format 6](outside-check-of-format-6.md), and [a second one](second-outside-check-of-format-6.md)
