@@ -24,8 +24,6 @@ source scripts/cluster.sh
 # Only the GNU linker can write that mark. A check in `main` could come too late.
 for_processor=
 [[ $host != x86_64-*-gnu ]] || for_processor="-Ctarget-cpu=x86-64-v3 -Clinker-features=-lld -Clink-arg=-Wl,-z,x86-64-v3"
-# Both builds need the same code units, or the counts would not fit the functions.
-export CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1
 
 # build FOLDER FLAG. Naming the target keeps the flag away from build scripts.
 build() {
