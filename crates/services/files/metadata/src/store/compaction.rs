@@ -5,7 +5,7 @@
 //! directories are moved into them and the table is cut short. A large table is cut a little at a
 //! time, so that its partition never pauses for long. No client can observe this.
 
-use super::record::PackBuffer;
+use super::PackBuffer;
 use super::{Directory, DirectoryId, Packed, Store};
 
 /// Free places may take this fraction of the contents' bytes.
@@ -118,7 +118,7 @@ mod tests {
             let path = Path::parse(path).unwrap();
             let found = store.resolve(path).unwrap();
             assert_eq!(store.directory(found).id().0, *id);
-            assert!(store.has_path(found, path), "its parents lead elsewhere");
+            assert!(store.has_path(found, path, path.as_str().len()), "its parents lead elsewhere");
         }
     }
 
