@@ -14,6 +14,7 @@
 
 mod average;
 mod distance;
+mod stalls;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ use smallvec::SmallVec;
 
 use self::average::Average;
 pub use self::distance::Distance;
+use self::stalls::Stalls;
 use crate::acceptor::FULL_DISK_DELAY;
 use crate::wire::message::Message;
 use crate::{Context, NodeId, Role, Time, timeouts};
@@ -66,6 +68,8 @@ pub struct Pool {
     in_own_zone: SmallVec<[NodeId; 2]>,
     /// How long after their time this node's own pings go out.
     own_lateness: Average,
+    /// The same over a far shorter time.
+    own_stalls: Stalls,
 }
 
 struct Peer {
@@ -87,6 +91,7 @@ struct Peer {
     has_answered: bool,
     /// Of all its samples.
     usual: Average,
+    stalls: Stalls,
     /// Its share accrues here at each of its turns, and a piece of work costs one.
     credit: f32,
 }
@@ -117,6 +122,7 @@ impl Pool {
             in_own_zone: ids.filter(|&id| zone(id).is_some() && zone(id) == zone(cx.me)).collect(),
             spans_hosts: cx.membership.spans_hosts(peers.iter().map(|peer| peer.id)),
             own_lateness: Average::default(),
+            own_stalls: Stalls::default(),
             peers,
             period: ping_steps(links),
             least_period: Duration::ZERO,
@@ -185,8 +191,9 @@ impl Pool {
             false => idle_period(self.period, cx),
         };
         if cx.now >= self.next_ping {
-            self.own_lateness
-                .add(cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx)));
+            let late = cx.now.since(self.next_ping).min(timeouts::longest_counted_delay(cx));
+            self.own_lateness.add(late);
+            self.own_stalls.add(late, cx);
         }
         if doubtful && !cx.is_crowded() {
             self.next_ping = cx.now;
@@ -287,7 +294,9 @@ impl Pool {
         peer.usual.add(sample.min(timeouts::longest_counted_delay(cx)));
 
         let round_trip = cx.now.since(sent);
-        peer.round_trips = Some([round_trip, peer.round_trips.map_or(round_trip, |it| it[0])]);
+        let [last, before] = peer.round_trips.unwrap_or([round_trip; 2]);
+        peer.stalls.add(round_trip.saturating_sub(last.min(before)), cx);
+        peer.round_trips = Some([round_trip, last]);
         peer.is_remote = from != cx.me;
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
         peer.link_down = false;
@@ -304,6 +313,7 @@ impl Pool {
         // One slow shard must not make a batcher patient with everything.
         if self.sets_patience && is_news {
             cx.observe_round_trip(self.round_trip());
+            cx.stall_time = self.stall_time(cx);
         }
     }
 
@@ -451,9 +461,29 @@ impl Pool {
             .unwrap_or_default()
     }
 
+    /// The time to allow for [stalls] on a way through these peers. The median peer decides, since work
+    /// goes round a few that stall. It is zero on calm machines, however long their queues are.
+    pub fn stall_time(&self, cx: &Context) -> Duration {
+        let live = self.peers.iter().filter(|peer| !peer.is_down(cx));
+        let mut waits: SmallVec<[_; 8]> = live.map(|peer| peer.stalls.mean_wait()).collect();
+        let Some(last) = waits.len().checked_sub(1) else { return Duration::ZERO };
+        stalls::allowance(*waits.select_nth_unstable(last / 2).1, cx)
+    }
+
+    /// How long this node's own stalls have lately made it wait, on average.
+    pub(crate) fn own_stalls(&self) -> Duration {
+        self.own_stalls.mean_wait()
+    }
+
     /// Whether `node` is about as quick as the best.
     pub fn keeps_up(&self, node: NodeId, cx: &Context) -> bool {
         keeps_up(self.delay(node, cx), self.best(cx).1, cx)
+    }
+
+    /// The same by the means of the last few seconds. A peer that cannot be judged yet does.
+    pub fn usually_keeps_up(&self, node: NodeId, cx: &Context) -> bool {
+        let best = self.usual_delays(cx).map(|(_, delay)| delay).min();
+        self.usual_delay(node, cx).zip(best).is_none_or(|(usual, best)| keeps_up(usual, best, cx))
     }
 
     /// Whether `node` is not far behind the best. For work that cannot simply go to another.
@@ -515,9 +545,11 @@ impl Pool {
         self.pick_preferring(&[], cx)
     }
 
-    /// The same, but only from this node's own zone for as long as any peer there keeps up.
+    /// The same, but this node's own zone breaks ties. A peer there that is usually much later than
+    /// the best has no advantage, however promptly it answered the last pings.
     pub fn pick_in_own_zone(&mut self, cx: &Context) -> NodeId {
-        let local = self.in_own_zone.clone();
+        let mut local = self.in_own_zone.clone();
+        local.retain(|&mut peer| self.usually_keeps_up(peer, cx));
         self.pick_preferring(&local, cx)
     }
 
@@ -593,6 +625,7 @@ impl Peer {
             link_down: false,
             has_answered: false,
             usual: Average::default(),
+            stalls: Stalls::default(),
             credit: 0.0,
         }
     }

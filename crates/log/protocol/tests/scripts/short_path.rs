@@ -9,7 +9,7 @@ use gridlog_protocol::wire::assignment::Assignment;
 use gridlog_protocol::wire::frontend::MAX_COMMAND_BYTES;
 use gridlog_protocol::wire::message::{Message, ToAcceptor, ToLeader, ToProxy, ToReplica};
 use gridlog_protocol::wire::value::Stamp;
-use gridlog_protocol::{Ballot, Epoch, Note, Principal, Slot};
+use gridlog_protocol::{Ballot, Epoch, LogFormat, Note, Principal, Slot};
 
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Shape, writes};
 
@@ -57,6 +57,7 @@ fn a_write_is_answered_though_its_proxy_dies_as_soon_as_it_has_asked() {
 
     // The leader never hears that the slot is chosen, so a higher ballot finds it again.
     c.heal();
+    c.lose("a > l Voted");
     c.run_until("the slot is recovered", |c| c.count("l1", Note::ElectionsWon) == 2);
     c.commit("y");
     assert_eq!(c.writes("r2")[0], "x");
@@ -133,6 +134,34 @@ fn a_proxy_that_had_to_try_again_tells_the_replicas_itself() {
     c.lose("l > a2,a3 Assign");
     c.commit("x");
     assert_eq!(c.count("r1", Note::SlotsFetched) + c.count("r2", Note::SlotsFetched), 0);
+}
+
+#[test]
+fn a_payload_still_goes_ahead_after_a_late_slot() {
+    let mut c = start(ONE_PROXY);
+    c.lose("l > a Assign");
+    c.commit("late");
+    c.heal();
+    c.lose("p > a Accept");
+    c.forget_sent();
+    c.commit("next");
+    assert_eq!([c.sent("p1 > a1 Payload").len(), c.sent("a1 > r1 Voted").len()], [1, 1]);
+    assert_eq!(c.count("l1", Note::ElectionsWon), 1);
+}
+
+#[test]
+fn a_leader_that_was_stalled_assigns_the_payload_that_went_ahead_and_only_once() {
+    let mut c = start(ONE_PROXY);
+    c.after_tick();
+    c.hold("p > l Ask");
+    c.lose("l > p LeaderPing");
+    c.write("x");
+    c.run_ms(80);
+    assert_eq!(c.sent("p1 > l1 Ask").len(), 2);
+    c.heal();
+    c.release("p > l Ask");
+    assert_eq!((c.sent("l1 > p1 Grant").len(), c.sent("a1 > r1 Voted").len()), (1, 1));
+    assert_eq!(c.writes("r1"), ["x"]);
 }
 
 #[test]
@@ -320,4 +349,163 @@ fn an_acceptors_announcements_keep_to_its_budget_of_messages() {
     // In 100 ms, its budget of 20,000 messages a second reaches each of 40 replicas 50 times.
     let (votes, announcements) = (c.sent("a1 > p Voted").len(), c.sent("a1 > r1 Voted").len());
     assert!(votes > 100 && announcements <= 51, "{announcements} messages for {votes} votes");
+}
+
+/// Has a slot assigned, of whose choice no proxy will tell the leader.
+fn assign_with_silent_proxies(c: &mut Cluster) -> Assignment {
+    c.after_tick();
+    c.lose("p > l Chosen");
+    assign(c, "x")
+}
+
+fn committed(c: &mut Cluster) -> Slot {
+    c.host("l1").status().leader.expect("it is a leader").progress.committed
+}
+
+#[test]
+fn a_proxy_that_stalls_once_it_has_asked_costs_no_ballot() {
+    let mut c = start(SHORT);
+    c.after_tick();
+    c.hold("p > l Ask");
+    c.write("x");
+    let ask = c.next("p > l Ask");
+    c.heal();
+    c.isolate(&ask.from);
+    c.inject(&ask.from, "l1", ask.message().clone());
+    c.run_ms(250);
+    assert_eq!(c.count("l1", Note::ElectionsWon), 1);
+}
+
+#[test]
+fn the_leader_counts_each_acceptor_once_in_one_column_and_only_for_its_own_assignment() {
+    let mut c = start(Shape { short_path: true, ..GRID });
+    c.lose("l > a Assign");
+    let vote = assign_with_silent_proxies(&mut c);
+    let report = |c: &mut Cluster, acceptor: &str, vote| {
+        c.inject(acceptor, "l1", Message::Leader(ToLeader::Voted(vec![vote])));
+    };
+    let (mut of_another_ballot, mut for_another_payload) = (vote, vote);
+    of_another_ballot.stamp.ballot.round += 1;
+    for_another_payload.payload.ticket.0 += 1;
+    for acceptor in ["a1", "a2"] {
+        report(&mut c, acceptor, of_another_ballot);
+        report(&mut c, acceptor, for_another_payload);
+    }
+    ["a1", "a1", "a3"].into_iter().for_each(|acceptor| report(&mut c, acceptor, vote));
+    assert!(committed(&mut c) < vote.slot);
+
+    report(&mut c, "a2", vote);
+    assert_eq!(committed(&mut c), vote.slot);
+}
+
+#[test]
+fn acceptors_report_no_votes_to_a_leader_before_format_6() {
+    for (format, reports) in [(LogFormat::V5, 0), (LogFormat::V6, 3)] {
+        let mut c = Cluster::formatted(ONE_PROXY);
+        c.restart_all_with(|first| first.format = format);
+        c.run_ms(1500);
+        c.commit("first");
+        c.run_ms(200);
+        assign_with_silent_proxies(&mut c);
+        c.run_ms(90);
+        assert_eq!(c.sent("a > l1 Voted").len(), reports, "in format {format}");
+    }
+}
+
+#[test]
+fn a_proxy_finishes_a_slot_that_was_committed_and_trimmed_without_it() {
+    let mut c = start(SHORT);
+    c.after_tick();
+    c.hold("p > l Ask");
+    c.write("x");
+    let ask = c.next("p > l Ask");
+    c.heal();
+    c.lose(&format!("a > {}", ask.from));
+    c.release("p > l Ask");
+    let slot = c.applied("r1");
+    c.run_until("the leader has counted the votes", |c| committed(c) >= slot);
+    c.run_ms(300);
+    ["r1", "r2"].into_iter().for_each(|replica| _ = c.checkpoint(replica));
+    c.run_until("the slot is trimmed", |c| c.acceptor("a1").trimmed >= slot);
+    c.forget_sent();
+
+    c.heal();
+    c.run_until("the proxy has finished", |c| {
+        !c.sent(&format!("{} > b1 Logged", ask.from)).is_empty()
+    });
+    c.commit("y");
+    assert_eq!(c.count("l1", Note::ElectionsWon), 1);
+    assert_eq!(c.log("r1")[..slot.0 as usize], c.log("r2")[..slot.0 as usize]);
+}
+
+#[test]
+fn replicas_fetch_a_slot_that_the_leader_counted_after_its_proxy_died() {
+    let mut c = start(SHORT);
+    c.after_tick();
+    c.hold("p > l Ask");
+    c.lose("p > r Payload");
+    c.write("x");
+    let proxy = c.next("p > l Ask").from;
+    [&proxy, "b1"].into_iter().for_each(|node| c.crash(node));
+    c.release("p > l Ask");
+    c.heal();
+    c.run_ms(300);
+    assert!(c.writes("r1") == ["x"] && c.writes("r2") == ["x"]);
+    assert_eq!(c.count("l1", Note::ElectionsWon), 1);
+}
+
+#[test]
+fn replicas_agree_though_two_leaders_answer_one_repeated_ask() {
+    for first_voters in ["a1", "a1,a2"] {
+        let mut c = start(ONE_PROXY);
+        c.after_tick();
+        c.hold("p > l Ask");
+        c.write("x");
+        c.run_ms(60);
+        c.hold("l > a Assign");
+        c.lose("l1,a > p Grant,Voted");
+        c.release("p > l1 Ask");
+        c.release(&format!("l1 > {first_voters} Assign"));
+        c.crash("l1");
+        c.run_until("l2 leads", |c| c.leads("l2"));
+        c.heal();
+        c.release("p > l2 Ask");
+        c.release("l > a Assign");
+        c.commit("y");
+        c.run_ms(1000);
+        let both = c.log("r1").len().min(c.log("r2").len());
+        assert_eq!(c.log("r1")[..both], c.log("r2")[..both]);
+        assert!(c.writes("r2").contains(&"x".into()) && c.writes("r2").contains(&"y".into()));
+    }
+}
+
+#[test]
+fn a_proxy_that_missed_its_grant_and_the_votes_soon_gets_another_slot() {
+    let mut c = start(ONE_PROXY);
+    c.after_tick();
+    c.lose("l,a > p Grant,Voted");
+    assign(&mut c, "x");
+    c.heal();
+    let next = c.write("y");
+    let waited = (0..2000).take_while(|_| {
+        c.run_ms(1);
+        c.reply(next).is_none()
+    });
+    let waited = waited.count();
+    assert!(waited <= 200, "the next write waited for {waited} ms");
+}
+
+#[test]
+fn a_proxy_that_missed_the_news_of_an_election_soon_gets_a_slot() {
+    let mut c = start(ONE_PROXY);
+    c.crash("l1");
+    c.lose("l > p Ballot");
+    let write = c.write("x");
+    c.run_until("l2 leads", |c| c.leads("l2"));
+    let waited = (0..2000).take_while(|_| {
+        c.run_ms(1);
+        c.reply(write).is_none()
+    });
+    let waited = waited.count();
+    assert!(waited <= 100, "the write waited for {waited} ms");
 }
