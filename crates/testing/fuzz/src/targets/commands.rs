@@ -28,7 +28,11 @@ fn run<S: StateMachine>(participants: [PartitionId; 3], input: &[u8], spans: fn(
                 assert_eq!(again, answer);
                 std::ops::ControlFlow::Continue(())
             });
-            machine.apply(at, command, &mut Vec::new());
+            // A clone has none of the hints that the reads have left, and no result may depend on those.
+            let (mut clone, mut results) = (machine.clone(), [Vec::new(), Vec::new()]);
+            clone.apply(at, command, &mut results[0]);
+            machine.apply(at, command, &mut results[1]);
+            assert_eq!((&results[0], clone.digest()), (&results[1], machine.digest()));
         }
     }
     for (&partition, machine) in &machines {

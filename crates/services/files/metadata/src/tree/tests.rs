@@ -341,3 +341,40 @@ fn whatever_reads_changes_or_copies_an_altered_leaf_reports_it() {
         }
     }
 }
+
+/// Between a lookup and its change, other changes move the name, and split or join its leaf.
+#[test]
+fn what_a_lookup_has_seen_is_harmless_however_stale_it_is() {
+    let rng = &mut StdRng::seed_from_u64(5);
+    let (mut tree, mut map, mut waiting) = (Tree::default(), Map::new(), Vec::new());
+    for step in 0..20_000 {
+        let mut name = random_name(rng);
+        name.truncate(5);
+        waiting.push((tree.look_up(&name).1, name));
+        if waiting.len() > 20 {
+            let (seen, name) = waiting.swap_remove(rng.random_range(0..waiting.len()));
+            if rng.random_bool(if step % 5000 < 2500 { 0.8 } else { 0.1 }) {
+                let value = random_value(rng);
+                tree.put_after(seen, &name, &value);
+                map.insert(name, value);
+            } else {
+                tree.remove_after(seen, &name);
+                map.remove(&name);
+            }
+        }
+        if step % 500 == 0 {
+            assert_same(&tree, &map);
+        }
+    }
+}
+
+#[test]
+fn a_change_after_a_lookup_reports_an_altered_neighbour() {
+    for name in [b"a", b"b"] {
+        let mut tree = Tree::default();
+        [b"a", b"x"].into_iter().for_each(|it| tree.put(it, b"value"));
+        tree.spoil(b"x");
+        tree.put_after(tree.look_up(name).1, name, b"other");
+        assert!(alteration::take().is_some(), "{name:?}");
+    }
+}
