@@ -19,6 +19,8 @@ const LEAST_REST_BYTES: u64 = 256 << 20;
 pub struct Share {
     pub cores: f32,
     pub lanes: usize,
+    /// The cores on which a replica loads its checkpoint. A long load gives way to other threads.
+    pub load_cores: usize,
     pub io_threads: usize,
     pub state_bytes: u64,
 }
@@ -48,6 +50,7 @@ impl Share {
         Share {
             io_threads: io_threads.min(MOST_IO_THREADS),
             cores: cores as f32 / parts as f32,
+            load_cores: cores,
             lanes: (cores / parts).clamp(1, MOST_LANES),
             state_bytes: state_within(memory_in_force() / sharers.max(1) as u64),
         }

@@ -47,8 +47,13 @@ pub struct Tuning {
     pub large_partition_bytes: u64,
     /// How much of the journal is sent to a peer, or replayed, at a time.
     pub page_bytes: u64,
-    /// A load runs on at least this many threads, however few the lanes are.
+    /// A load runs on at least this many threads, however few the lanes are. Checkpoints are frequent
+    /// enough for so few.
     pub load_threads: usize,
+    /// It runs on this many, if that is more.
+    pub load_cores: usize,
+    /// Lowers the priority of the calling thread, and of those that it starts.
+    pub give_way: fn(),
     /// How much of a file is sent to a peer at a time.
     pub chunk_bytes: u32,
     /// The target size of a migration chunk, in memory. A chunk has at least one partition.
@@ -91,6 +96,8 @@ impl Default for Tuning {
             large_partition_bytes: 1 << 20,
             page_bytes: 1 << 20,
             load_threads: 4,
+            load_cores: 0,
+            give_way: || {},
             chunk_bytes: 256 << 10,
             migration_chunk_bytes: 64 << 20,
             pending_backlog_bytes: 512 << 20,

@@ -12,8 +12,8 @@ use gridlog_execution::GlobalState;
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogId, PartitionId, Slot, StateMachine};
-use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Floors, Journal, Origin, high_water};
+use gridlog_storage::{File, Fs};
 
 use super::journal_writer::JournalWriter;
 use super::replay::Replay;
@@ -22,6 +22,9 @@ use super::snapshots::SnapshotReader;
 use crate::job::Loaded;
 use crate::lanes::{Lanes, pending_imports};
 use crate::sync::thread;
+
+/// A load of a larger folder keeps every core busy for long enough to delay an acceptor on the same machine.
+const LONG_LOAD_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Loader<'a, S, F: Fs> {
     pub lanes: &'a Lanes<S>,
@@ -40,7 +43,22 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     pub fn load(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
         // Drop the old state first, so that the old and the new are never in memory together.
         self.lanes.reset(self.genesis);
-        self.read_disk().inspect_err(|_| self.lanes.reset(self.genesis))
+        let read_politely = || {
+            (self.journal_writer.tuning.give_way)();
+            self.read_disk()
+        };
+        // A thread cannot take its priority back.
+        let loaded = match self.parallel && self.is_long() {
+            true => thread::scope(|it| it.spawn(read_politely).join().expect("no load panics")),
+            false => self.read_disk(),
+        };
+        loaded.inspect_err(|_| self.lanes.reset(self.genesis))
+    }
+
+    fn is_long(&self) -> bool {
+        let fs = &self.journal_writer.fs;
+        let names = fs.list().unwrap_or_default();
+        names.iter().flat_map(|name| fs.open(name)?.size()).sum::<u64>() > LONG_LOAD_BYTES
     }
 
     fn read_disk(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
@@ -57,8 +75,8 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         self.journal_writer.placed_at.store(manifest.placed_at().0, Relaxed);
 
         let (mut whole_at, mut outdated) = (manifest.slot(), Vec::new());
-        let reader =
-            SnapshotReader { files, threads: self.parallel.then(|| self.lanes.load_threads()) };
+        let threads = self.lanes.load_threads().max(self.journal_writer.tuning.load_cores);
+        let reader = SnapshotReader { files, threads: self.parallel.then_some(threads) };
         let (logs, snapshots) = reader.read_newest(
             present.into_iter().collect(),
             &manifest,

@@ -104,9 +104,10 @@ impl<F: Fs> SnapshotReader<'_, F> {
         let size_of = |id| self.files.size_on_disk(id).unwrap_or(0);
         // Largest first, since a large file at the end would leave one thread working alone.
         ids.sort_by_cached_key(|&id| Reverse(size_of(id)));
+        let count = ids.len();
         let (queue, results) = (Mutex::new(ids.into_iter()), Mutex::new(Vec::new()));
         let next = || queue.lock().next();
-        self.on_each_thread(|| {
+        self.on_each_thread(count, || {
             while let Some(id) = next() {
                 let reads_ahead = self.threads.is_some() && size_of(id) >= READ_AHEAD_BYTES;
                 let result = self.files.read(id, |file| {
@@ -119,9 +120,9 @@ impl<F: Fs> SnapshotReader<'_, F> {
         results.into_inner().into_iter().collect()
     }
 
-    fn on_each_thread(&self, work: impl Fn() + Sync) {
+    fn on_each_thread(&self, most: usize, work: impl Fn() + Sync) {
         let Some(threads) = self.threads else { return work() };
-        thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(&work)));
+        thread::scope(|scope| (0..threads.min(most)).for_each(|_| _ = scope.spawn(&work)));
     }
 }
 
