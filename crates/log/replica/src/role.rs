@@ -38,6 +38,7 @@ use crate::serving::log_check::LogCheck;
 use crate::serving::memory::MemoryReporter;
 use crate::serving::progress::Progress;
 use crate::serving::reads::{Read, Reads};
+use crate::serving::returning::Returning;
 use crate::serving::second_answers::SecondAnswers;
 use crate::serving::state_hashes::StateHashes;
 use crate::serving::submit::Submitter;
@@ -88,6 +89,7 @@ pub struct Replica {
     pub(crate) is_shard_full: bool,
     pub(crate) memory: MemoryReporter,
     pub(crate) reads: Reads,
+    pub(crate) returning: Returning,
     pub(crate) budgets: Budgets,
     pub(crate) state_hashes: StateHashes,
     pub(crate) submitter: Submitter,
@@ -166,6 +168,7 @@ impl ReplicaRole for Replica {
             is_shard_full: false,
             memory: MemoryReporter::default(),
             reads: Reads::default(),
+            returning: Returning::default(),
             budgets: Budgets::default(),
             state_hashes: StateHashes::default(),
             submitter: Submitter::new(cx),
@@ -264,6 +267,7 @@ impl ReplicaRole for Replica {
             }
             ToReplica::Durable(Some(slot)) if is_peer => {
                 self.presence.on_heard(from, cx);
+                self.returning.on_report(from, slot > self.progress.applied, cx);
                 self.catch_up_source.on_peer_durable(from, slot, cx)
             }
             ToReplica::Durable(None) if may_be_source => {
@@ -352,6 +356,7 @@ impl ReplicaRole for Replica {
 
     fn on_link_down(&mut self, peer: NodeId, cx: &mut JobContext) {
         self.links.on_link_down(peer);
+        self.returning.on_link_down(peer);
         self.importer.on_link_down(peer, cx);
         self.on_link_to_source_down(peer, cx);
     }
@@ -363,6 +368,7 @@ impl ReplicaRole for Replica {
             return;
         }
         self.follow_log(cx);
+        self.review_return(cx);
         self.sweep_reads(cx);
         self.links.poll(cx);
         self.submitter.poll(&mut self.links, cx);
@@ -530,7 +536,9 @@ impl Replica {
                  to copy from",
                 self.shard
             ),
-            (State::Loaded, _) if self.is_current(cx) => return None,
+            (State::Loaded, _) if self.is_current(cx) && !self.returning.holds_back(cx) => {
+                return None;
+            }
             _ if self.goal() > applied => {
                 format!("catching up with the log: {}", self.describe_gap())
             }

@@ -13,6 +13,16 @@ pub fn longest_serving_lag(cx: &Context) -> Duration {
     cx.patience() * 20
 }
 
+/// One that has been further behind than that leaves them to its peers until it lags by no more than this.
+pub fn level_lag(cx: &Context) -> Duration {
+    cx.patience() / 5
+}
+
+/// It waits no longer than this for that. It is keeping up, and its lag may be that of a slow link.
+pub fn longest_return(cx: &Context) -> Duration {
+    longest_serving_lag(cx) * 5
+}
+
 /// How often a replica looks for waiting reads that it should give up.
 pub fn read_sweep_period(cx: &Context) -> Duration {
     cx.patience()
