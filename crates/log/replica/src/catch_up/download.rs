@@ -5,16 +5,14 @@ use std::{iter, mem};
 
 use bytes::Bytes;
 use gridlog_protocol::wire::catch_up::{FileId, FileInfo, Question};
-use gridlog_protocol::{Note, Ticket};
+use gridlog_protocol::{Note, Ticket, Time};
 
 use super::asker::Asker;
 use super::offer::{Offer, PartialCopy};
 use super::pace::Pace;
+use super::window::Window;
 use crate::job::Job;
 use crate::role::JobContext;
-
-/// How many chunks may have been requested and not yet stored.
-const WINDOW: usize = 16;
 
 /// Downloads files. Chunks may arrive in any order, but are given to the disk in order. The manifest
 /// is asked for first, before the peer can replace it, and is given to the disk last.
@@ -26,6 +24,7 @@ pub(super) struct Download {
     files: VecDeque<(FileInfo, u64)>,
     asked: VecDeque<Asked>,
     storing: usize,
+    window: Window,
     /// How many files were needed at first, other than the manifest.
     needed: usize,
     received_bytes: u64,
@@ -35,6 +34,7 @@ pub(super) struct Download {
 
 struct Asked {
     ticket: Ticket,
+    at: Time,
     file: FileId,
     chunk: Option<Bytes>,
 }
@@ -59,6 +59,7 @@ impl Download {
             files,
             asked: VecDeque::new(),
             storing: 0,
+            window: Window::default(),
             needed,
             received_bytes: offset,
             pace: Pace::default(),
@@ -84,6 +85,7 @@ impl Download {
     pub fn on_chunk(&mut self, ticket: Ticket, bytes: Bytes, cx: &mut JobContext) {
         if let Some(asked) = self.asked.iter_mut().find(|it| it.ticket == ticket) {
             asked.chunk = Some(bytes);
+            self.window.on_answered(cx.now.since(asked.at));
         }
         while let Some(Asked { file, chunk: Some(bytes), .. }) =
             self.asked.pop_front_if(|it| it.chunk.is_some())
@@ -102,17 +104,19 @@ impl Download {
         cx.assign(Job::Store { attempt: self.attempt, bytes });
     }
 
-    pub fn on_stored(&mut self) {
+    pub fn on_stored(&mut self, now: Time) {
+        self.window.on_stored(now);
         self.storing -= 1;
     }
 
     pub fn fill_window(&mut self, asker: &mut Asker, cx: &mut JobContext) {
         self.pace.observe(self.received_bytes, self.total_bytes, cx);
-        while self.asked.len() + self.storing < WINDOW
+        let window = self.window.chunks(self.chunk_bytes, cx);
+        while self.asked.len() + self.storing < window
             && let Some((file, offset)) = self.files.pop_front()
         {
             let ticket = asker.ask(Question::Chunk { file, offset }, cx);
-            self.asked.push_back(Asked { ticket, file: file.id, chunk: None });
+            self.asked.push_back(Asked { ticket, at: cx.now, file: file.id, chunk: None });
             if offset + self.chunk_bytes < file.bytes {
                 self.files.push_front((file, offset + self.chunk_bytes));
             }

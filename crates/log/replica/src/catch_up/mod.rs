@@ -23,6 +23,7 @@ pub(crate) mod pace;
 pub(crate) mod presence;
 pub(crate) mod source;
 pub(crate) mod spool;
+mod window;
 
 use std::time::Duration;
 
@@ -456,7 +457,7 @@ impl Replica {
         match (result, &mut catch_up.stage) {
             (Ok(()), Stage::StateTransfer(download)) => {
                 self.copied_at = cx.now;
-                download.on_stored()
+                download.on_stored(cx.now)
             }
             (Ok(()), _) => {}
             (Err(Unstored::Spoiled), _) => {

@@ -19,8 +19,8 @@ use crate::job::{Hold, Job};
 use crate::role::JobContext;
 
 /// Questions beyond this many are dropped, and will be asked again.
-const MAX_UNANSWERED: usize = 64;
-/// The disk is given at most this many at a time that ask for data, which is one peer's window. Each
+const MAX_UNANSWERED: usize = 2 * super::window::MOST_CHUNKS;
+/// The disk is given at most this many at a time that ask for data. Each
 /// answer may take over a megabyte, and waits in memory until the role has sent it.
 const MAX_READING: usize = 16;
 /// A salvage uses one connection at a time to each replica, and older ones are forgotten.

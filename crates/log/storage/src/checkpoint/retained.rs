@@ -15,6 +15,8 @@ use super::{Files, Pace, files, is_damage};
 use crate::{File, Fs};
 
 pub(super) const PREFIX: &str = "retained-";
+/// A copy keeps the disk this far ahead of it. The system would read further, while others' syncs wait.
+const CHUNKS_AHEAD: u64 = 6;
 
 #[derive(Default)]
 pub(super) struct Retained {
@@ -64,7 +66,8 @@ impl<F: Fs> Files<F> {
 
     /// Reads raw bytes of a file, or returns `None` if this version of it is gone.
     pub fn chunk(&self, info: FileInfo, offset: u64, bytes: u32) -> io::Result<Option<Vec<u8>>> {
-        let current = self.read_raw(info, offset, bytes, |_| {})?;
+        let prefetch = |file: &F::File| file.prefetch(offset, CHUNKS_AHEAD * u64::from(bytes));
+        let current = self.read_raw(info, offset, bytes, prefetch)?;
         let mut versions = self.retained.lock();
         versions.last_read = Some(info.id);
         let start = offset.min(info.bytes);

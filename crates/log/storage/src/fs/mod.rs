@@ -154,6 +154,9 @@ pub trait File: Send + Sync + 'static {
     /// megabytes ahead, while others' syncs wait.
     fn read_sparingly(&self) {}
 
+    /// Hints that these bytes will soon be read, so that the disk can fetch them meanwhile.
+    fn prefetch(&self, _offset: u64, _bytes: u64) {}
+
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         self.write_at(self.size()?, bytes)
     }

@@ -244,6 +244,13 @@ impl File for RealFile {
     fn read_sparingly(&self) {
         _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
     }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64, bytes: u64) {
+        if let bytes @ Some(_) = std::num::NonZero::new(bytes) {
+            _ = rustix::fs::fadvise(&self.file, offset, bytes, rustix::fs::Advice::WillNeed);
+        }
+    }
 }
 
 #[cfg(test)]
