@@ -20,6 +20,7 @@ use super::busy_partitions::BusyPartitions;
 use super::journal_writer::{JournalWriter, Need};
 use super::load::Loader;
 use super::plan::{Checkpoint, Haste};
+use super::preload::Preloader;
 use super::scrubber::Scrubber;
 use crate::Setup;
 use crate::job::{Damage, Event, Job, Unstored};
@@ -49,6 +50,7 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     /// The last step saved a busy partition, so the next is the checkpoint's.
     has_saved_busy: bool,
     incoming: Option<(Ticket, Incoming<F>)>,
+    preloader: Preloader<S>,
     pub release: Release,
     scrubber: Scrubber,
     auditor: Auditor,
@@ -86,6 +88,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             busy: BusyPartitions::default(),
             has_saved_busy: false,
             incoming: None,
+            preloader: Preloader::new(),
             release: Release::default(),
             scrubber: Scrubber::default(),
             auditor: Auditor::default(),
@@ -202,13 +205,14 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
 
     fn load(&mut self) -> io::Result<Event> {
         self.stop();
+        let parsed = self.preloader.take(&self.journal_writer);
         let logs = self.journal_writer.files.check_headers()?;
         if std::mem::take(&mut self.is_new) {
             spool::clear(&self.journal_writer.fs)?;
         }
         let Checkpointer { lanes, journal_writer, genesis, .. } = &*self;
         let parallel = self.parallel;
-        match (Loader { lanes, journal_writer, genesis, logs: &logs, parallel }).load() {
+        match (Loader { lanes, journal_writer, genesis, logs: &logs, parallel }).load(parsed) {
             Ok((loaded, outdated)) => {
                 tracing::info!(slot = %loaded.slot, "loaded the checkpoint");
                 Verdict::reserve(&journal_writer.fs)?;
@@ -271,7 +275,11 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let result = match self.incoming.as_mut().filter(|(planned, _)| *planned == attempt) {
             None => Err(Unstored::Spoiled),
             Some((_, incoming)) => match self.journal_writer.files.receive(incoming, bytes) {
-                Ok(()) => Ok(()),
+                Ok(Some(file)) if self.parallel => {
+                    self.preloader.on_stored(file, &self.journal_writer);
+                    Ok(())
+                }
+                Ok(_) => Ok(()),
                 Err(error) if is_damage(&error) => Err(Unstored::Spoiled),
                 Err(error) if is_out_of_space(&error) => Err(Unstored::DiskFull),
                 Err(error) => return Err(error),
@@ -409,6 +417,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
     }
 
     fn stop(&mut self) {
+        self.preloader.settle(&self.journal_writer);
         self.journal_writer.close();
         self.checkpoint = None;
         self.replay_bytes = 0;

@@ -4,7 +4,7 @@
 //! load runs on a temporary set of lanes, which may be larger, and then hands over the partitions.
 //! Each lane has a copy of the session table, so it hands them over early if that becomes large.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -16,6 +16,7 @@ use gridlog_storage::checkpoint::{Floors, Journal, Origin, high_water};
 use gridlog_storage::{File, Fs};
 
 use super::journal_writer::JournalWriter;
+use super::preload::Parsed;
 use super::replay::Replay;
 use super::replay_check::ReplayCheck;
 use super::snapshots::SnapshotReader;
@@ -40,17 +41,22 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     /// Loads the disk into the lanes. Also returns the partitions whose own file is older than
     /// their snapshot in a bundle, which can happen after a state transfer. Those files must be
     /// rewritten before the bundle is, or the newer snapshot would be lost.
-    pub fn load(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
+    pub(super) fn load(
+        &self,
+        parsed: BTreeMap<FileId, Parsed<S>>,
+    ) -> io::Result<(Loaded, Vec<PartitionId>)> {
         // Drop the old state first, so that the old and the new are never in memory together.
         self.lanes.reset(self.genesis);
-        let read_politely = || {
+        let read_politely = |parsed| {
             (self.journal_writer.tuning.give_way)();
-            self.read_disk()
+            self.read_disk(parsed)
         };
         // A thread cannot take its priority back.
         let loaded = match self.parallel && self.is_long() {
-            true => thread::scope(|it| it.spawn(read_politely).join().expect("no load panics")),
-            false => self.read_disk(),
+            true => thread::scope(|it| {
+                it.spawn(|| read_politely(parsed)).join().expect("no load panics")
+            }),
+            false => self.read_disk(parsed),
         };
         loaded.inspect_err(|_| self.lanes.reset(self.genesis))
     }
@@ -61,7 +67,10 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         names.iter().flat_map(|name| fs.open(name)?.size()).sum::<u64>() > LONG_LOAD_BYTES
     }
 
-    fn read_disk(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
+    fn read_disk(
+        &self,
+        parsed: BTreeMap<FileId, Parsed<S>>,
+    ) -> io::Result<(Loaded, Vec<PartitionId>)> {
         let files = &self.journal_writer.files;
         only_log(self.logs.iter().copied())?;
         let present = files.scan()?;
@@ -79,6 +88,7 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         let reader = SnapshotReader { files, threads: self.parallel.then_some(threads) };
         let (logs, snapshots) = reader.read_newest(
             present.into_iter().collect(),
+            parsed,
             &manifest,
             self.lanes.loading_feed(),
         )?;

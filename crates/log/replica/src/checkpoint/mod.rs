@@ -7,7 +7,8 @@
 //! [`copy_guard`] bounds the memory that the copies take. The [`busy_partitions`] are also saved
 //! in between.
 //!
-//! On a restart, [`load`] reads the [`snapshots`] and replays the journal. [`outgrown`] detects a
+//! On a restart, [`load`] reads the [`snapshots`] and replays the journal. After a state transfer,
+//! [`preload`] has read most of them already. [`outgrown`] detects a
 //! missing snapshot file, and [`replay_check`] detects a replay that gives a different state.
 //! [`doubts`] decides what follows a load that fails, and the [`scrubber`] looks for damage between
 //! restarts, as the [`auditor`] does in memory. [`transplant`] and [`recipients`] use the same code
@@ -25,6 +26,7 @@ pub(crate) mod journal_writer;
 mod load;
 mod outgrown;
 pub(crate) mod plan;
+mod preload;
 pub(crate) mod recipients;
 mod replay;
 mod replay_check;

@@ -16,6 +16,7 @@ use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::Files;
 
 use super::outgrown::check_outgrown;
+use super::preload::Parsed;
 use crate::sync::{Mutex, thread};
 
 /// A file this large is read by one thread and parsed by another.
@@ -30,6 +31,18 @@ struct Found<'a, S> {
 }
 
 impl<S: StateMachine> Found<'_, S> {
+    /// Notes a partition's own file, and takes out its snapshot from a bundle. That is returned if it is newer.
+    fn take_newer(
+        found: &Mutex<Self>,
+        partition: PartitionId,
+        slot: Slot,
+        log: Option<LogId>,
+    ) -> Option<Snapshot<S>> {
+        found.lock().logs.extend(log);
+        let bundled = found.lock().newest.remove(&partition);
+        bundled.map(|kept| kept.into_snapshot(partition)).filter(|bundled| bundled.slot() > slot)
+    }
+
     /// Keeps a snapshot without the results and changes that the lanes would drop at once. Old files may
     /// hold far more of those than the replica ever held at one time.
     fn keep(found: &Mutex<Self>, mut snapshot: Snapshot<S>) {
@@ -73,23 +86,31 @@ pub(super) struct SnapshotReader<'a, F: Fs> {
 }
 
 impl<F: Fs> SnapshotReader<'_, F> {
-    /// Reads the files in `present`. Returns the logs that they name, and the snapshots in the order
+    /// Reads the files in `present`, except those in `parsed`. Returns the logs that they name, and the snapshots in the order
     /// of their partitions.
     pub fn read_newest<S: StateMachine>(
         &self,
         present: BTreeSet<FileId>,
+        mut parsed: BTreeMap<FileId, Parsed<S>>,
         manifest: &GlobalState,
         feed: LoadingFeed,
     ) -> io::Result<(BTreeSet<LogId>, impl Iterator<Item = Snapshot<S>>)> {
         // With no manifest, replay starts from the first slot, so no snapshot is required.
         let is_missing = |id| manifest.slot() > Slot::default() && !present.contains(&id);
-        let (bundles, own_files) = present.iter().partition(|id| matches!(id, FileId::Bundle(_)));
+        parsed.retain(|id, _| present.contains(id));
+        let unread = present.iter().filter(|id| !parsed.contains_key(id));
+        let (bundles, own_files) = unread.partition(|id| matches!(id, FileId::Bundle(_)));
         let found =
             Mutex::new(Found { newest: BTreeMap::new(), logs: BTreeSet::new(), manifest, feed });
         self.parse_each(bundles, |bundle| {
             check_outgrown(bundle, is_missing)?;
             parse_bundle(bundle, &found)
         })?;
+        for Parsed { file, log, snapshot } in parsed.into_values() {
+            self.files.recall(file);
+            let newer = Found::take_newer(&found, snapshot.partition(), file.slot, log);
+            Found::keep(&found, newer.unwrap_or(snapshot));
+        }
         self.parse_each(own_files, |file| parse_own_file(file, &found))?;
         let Found { newest, logs, .. } = found.into_inner();
         Ok((logs, newest.into_iter().map(|(partition, kept)| kept.into_snapshot(partition))))
@@ -147,9 +168,7 @@ fn parse_own_file<S: StateMachine>(
 ) -> io::Result<Slot> {
     let header = SnapshotHeader::read_from(from)?;
     let (partition, slot) = (header.partition(), header.slot());
-    found.lock().logs.extend(header.log());
-    let bundled = found.lock().newest.remove(&partition).map(|kept| kept.into_snapshot(partition));
-    let snapshot = match bundled.filter(|bundled| bundled.slot() > slot) {
+    let snapshot = match Found::take_newer(found, partition, slot, header.log()) {
         // The file is still read to its end, which checks it: a peer may ask for it.
         Some(newer) => io::copy(from, &mut io::sink()).map(|_| newer)?,
         None => header.read_state(from)?,

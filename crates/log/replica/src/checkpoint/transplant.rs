@@ -38,7 +38,7 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
 
     /// Takes the next bytes of the files, in the order of their IDs.
     pub fn receive(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.checkpointer.journal_writer.files.receive(&mut self.incoming, bytes)
+        self.checkpointer.journal_writer.files.receive(&mut self.incoming, bytes).map(drop)
     }
 
     /// Rewrites the manifest, whose global state an earlier release encoded as `Old`. If there is

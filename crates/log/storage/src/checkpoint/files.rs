@@ -134,6 +134,11 @@ impl<F: Fs> Files<F> {
         self.read_with_origin(id, |reader, _| parse(reader))
     }
 
+    /// Counts a file as read, since it was read in full before the last [`scan`](Self::scan) and has not changed.
+    pub fn recall(&self, file: FileInfo) {
+        self.catalog().insert(file.id, file);
+    }
+
     /// As [`read`](Self::read), but `parse` is also given the origin, unless the file is of format 2.
     pub(super) fn read_with_origin<T>(
         &self,
@@ -352,13 +357,17 @@ impl<F: Fs> Files<F> {
         self.remove_if_present(INCOMING).map_err(never_damage)
     }
 
-    /// Takes the next chunk of the expected files, and installs each file once it is complete. Any
-    /// error ends the transfer. A file that does not match its hash gives one for which
+    /// Takes the next chunk of the expected files, and installs each file once it is complete. It then
+    /// returns that file. Any error ends the transfer. A file that does not match its hash gives one for which
     /// [`is_damage`] holds.
     ///
     /// Nothing is written if the files cannot fit, since the attempt would take the room of an
     /// acceptor on the same disk.
-    pub fn receive(&self, incoming: &mut Incoming<F>, chunk: &[u8]) -> io::Result<()> {
+    pub fn receive(
+        &self,
+        incoming: &mut Incoming<F>,
+        chunk: &[u8],
+    ) -> io::Result<Option<FileInfo>> {
         self.try_receive(incoming, chunk)
             .or_else(|error| {
                 (incoming.files, incoming.draft) = Default::default();
@@ -367,7 +376,11 @@ impl<F: Fs> Files<F> {
             .map_err(never_damage)
     }
 
-    fn try_receive(&self, incoming: &mut Incoming<F>, chunk: &[u8]) -> io::Result<()> {
+    fn try_receive(
+        &self,
+        incoming: &mut Incoming<F>,
+        chunk: &[u8],
+    ) -> io::Result<Option<FileInfo>> {
         let &expected = incoming.files.front().ok_or(BadFrame::Damaged)?;
         if !std::mem::replace(&mut incoming.has_begun, true) {
             self.check_room_for(incoming)?;
@@ -379,13 +392,13 @@ impl<F: Fs> Files<F> {
         draft.append(chunk, &mut |_| Ok(()))?;
         if draft.bytes < expected.bytes {
             incoming.draft = Some(draft);
-            return Ok(());
+            return Ok(None);
         }
         if draft.finish(expected.id, expected.slot, &mut |_| Ok(()))? != expected {
             return Err(BadFrame::Damaged.into());
         }
         incoming.files.pop_front();
-        self.install(INCOMING, expected).map(drop)
+        self.install(INCOMING, expected).map(|_| Some(expected))
     }
 
     /// Each file needs room beside the version that it replaces.
