@@ -405,3 +405,50 @@ fn a_busy_partition_is_saved_between_checkpoints_so_that_its_writes_need_not_be_
     shard.churn(100);
     shard.assert_catches_up(0);
 }
+
+/// The first replica's lanes finish their rounds only twice a second, so it lags by up to a second.
+fn lag_for(shard: &mut Shard, seconds: u32) {
+    for _ in 0..2 * seconds {
+        shard.nodes[0].stalled = false;
+        shard.churn(1);
+        shard.nodes[0].stalled = true;
+        shard.churn(49);
+    }
+}
+
+/// The first replica has been too far behind to serve, and now lags by less than that.
+fn nearly_back() -> Shard {
+    let mut shard = Shard::new(2);
+    lag_for(&mut shard, 2);
+    assert!(shard.replica(0).serving, "one that has been level may lag a little");
+    shard.churn(300);
+    lag_for(&mut shard, 3);
+    assert!(!shard.replica(0).serving && shard.replica(0).backlog < Duration::from_secs(2));
+    shard
+}
+
+#[test]
+fn a_returning_replica_serves_once_it_is_level() {
+    let mut shard = nearly_back();
+    shard.nodes[0].stalled = false;
+    shard.churn(5);
+    assert!(shard.replica(0).serving);
+}
+
+#[test]
+fn a_returning_replica_serves_though_it_lags_if_its_peer_is_gone_or_no_further() {
+    let faults: [fn(&mut Shard); 2] = [|it| it.crash(1), |it| it.nodes[1].stalled = true];
+    for fault in faults {
+        let mut shard = nearly_back();
+        fault(&mut shard);
+        lag_for(&mut shard, 2);
+        assert!(shard.replica(0).serving);
+    }
+}
+
+#[test]
+fn a_returning_replica_whose_lag_stays_the_same_serves_in_the_end() {
+    let mut shard = nearly_back();
+    lag_for(&mut shard, 9);
+    assert!(shard.replica(0).serving);
+}

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use gridlog_kv::{Op, partition_of};
+use gridlog_protocol::wire::catch_up::Question;
+use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::{Note, Slot};
 use gridlog_replica::Tuning;
 use gridlog_storage::Fs;
@@ -470,4 +472,29 @@ fn a_snapshot_of_another_log_beside_a_manifest_is_damage() {
     shard.start(0);
     shard.assert_catches_up(0);
     assert_eq!(shard.count(0, Note::CheckpointsDamaged), 1);
+}
+
+#[test]
+fn a_copy_has_more_chunks_in_flight_only_if_round_trips_and_not_the_link_hold_it_back() {
+    for (link_rate, expected) in [(None, 100..=128), (Some(20_000), 1..=16)] {
+        let mut shard = left_behind(2);
+        shard.nodes[1].tuning.chunk_bytes = 8;
+        shard.restart(1);
+        shard.link_rate = link_rate;
+        shard.start(0);
+        let mut most_asked = 0;
+        while shard.count(0, Note::Rebuilds) == 0 && shard.count(0, Note::ChunksCopied) < 1000 {
+            shard.tick();
+            most_asked =
+                most_asked.max(shard.network.iter().filter(|it| is_for_chunk(&it.2)).count());
+        }
+        assert!(expected.contains(&most_asked), "{most_asked} at {link_rate:?}");
+    }
+}
+
+fn is_for_chunk(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Replica(ToReplica::Question { question: Question::Chunk { .. }, .. })
+    )
 }

@@ -9,10 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridlog_execution::budget::Budget;
 use gridlog_kv::{Answer, Op, Store};
+use gridlog_protocol::wire::catch_up::{self, Question};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::{NodeId, Slot, codec};
+use gridlog_protocol::{NodeId, Slot, Ticket, codec};
 use gridlog_replica::{Event, Job, Round, Threaded, Tuning};
 use gridlog_storage::{Fs, MemFs, RealFs};
 
@@ -208,4 +209,86 @@ fn a_failed_write_is_fatal() {
     driver.apply(&Log::new(&Arc::new(membership(1))));
     let error = driver.wait_for(|event| event.as_ref().err().map(ToString::to_string));
     assert!(error.contains("syncing the checkpoint failed"), "{error}");
+}
+
+impl Driver {
+    fn ask(&mut self, question: Question) -> catch_up::Answer {
+        self.executor.submit(Job::Answer { to: NodeId(0), ticket: Ticket(0), question });
+        self.wait_for(|event| match event {
+            Ok(Event::Answered { answer, .. }) => Some(answer.clone()),
+            _ => None,
+        })
+    }
+
+    /// Stores all the files of `source`, and drops the state in memory.
+    fn copy(&mut self, source: &mut Driver) {
+        let catch_up::Answer::Files { files, chunk_bytes, placed_at, floors } =
+            source.ask(Question::Checkpoint)
+        else {
+            panic!("the source offers no checkpoint")
+        };
+        let attempt = Ticket(1);
+        self.executor.submit(Job::Plan { attempt, files: files.clone(), placed_at, floors });
+        for file in files {
+            for offset in (0..file.bytes).step_by(chunk_bytes as usize) {
+                match source.ask(Question::Chunk { file, offset }) {
+                    catch_up::Answer::Chunk(bytes) => {
+                        self.executor.submit(Job::Store { attempt, bytes })
+                    }
+                    other => panic!("{other:?}"),
+                }
+            }
+        }
+        self.executor.submit(Job::Unload);
+        self.wait_for(|event| matches!(event, Ok(Event::Unloaded)).then_some(()));
+    }
+
+    /// `None` if the disk is damaged.
+    fn reload(&mut self) -> Option<Slot> {
+        self.executor.submit(Job::Load);
+        self.wait_for(|event| match event {
+            Ok(Event::Loaded(loaded)) => Some(Some(loaded.slot)),
+            Ok(Event::Damaged(_)) => Some(None),
+            _ => None,
+        })
+    }
+}
+
+/// A file is damaged between the copy and the load, which shows whether the load reads it again.
+#[test]
+fn a_copys_large_files_are_parsed_as_they_arrive_if_there_is_memory_and_they_stay_on_the_disk() {
+    let (mut log, source_fs) = (Log::new(&Arc::new(membership(1))), MemFs::new());
+    let mut source = Driver::load(source_fs.clone(), NodeId(0));
+    (0..20_u8).for_each(|key| _ = log.write(Op::Put { key: &[key], value: &[key; 3000] }));
+    source.apply(&log);
+    source.wait_for(|event| match event {
+        Ok(Event::Saved(it)) => (it.durable == log.end() && it.checkpoints > 0).then_some(()),
+        _ => None,
+    });
+    drop(source);
+    let lasting = Tuning { journal_floor_bytes: u64::MAX / 8, ..Tuning::tiny() };
+    let mut source = Driver::load_with(lasting, source_fs, NodeId(0));
+    log.churn(100);
+
+    for (state_limit_bytes, is_wiped) in [(u64::MAX, false), (u64::MAX, true), (1000, false)] {
+        let fs = MemFs::new();
+        let tuning = Tuning { load_cores: 64, state_limit_bytes, ..lasting };
+        let mut copier = Driver::load_with(tuning, fs.clone(), NodeId(1));
+        copier.copy(&mut source);
+        let large = fs.list().unwrap().into_iter().find(|name| name.starts_with("image-")).unwrap();
+        fs.damage(&large, 2000).unwrap();
+        if is_wiped {
+            copier.executor.submit(Job::Wipe);
+        }
+        let loaded = copier.reload();
+        assert_eq!(loaded.is_some(), state_limit_bytes == u64::MAX);
+        let Some(loaded) = loaded else { continue };
+        assert_eq!(loaded == Slot(0), is_wiped);
+        copier.dispatched = loaded;
+        copier.apply(&log);
+        copier.wait_for(|event| match event {
+            Ok(Event::Ran(it)) => (it.state_hashes.last() == log.state_hashes.last()).then_some(()),
+            _ => None,
+        });
+    }
 }
