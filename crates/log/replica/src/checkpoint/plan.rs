@@ -9,7 +9,7 @@ use gridlog_execution::{GlobalState, Summing};
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::{PartitionId, Slot, StateMachine, alteration, codec};
 use gridlog_storage::Fs;
-use gridlog_storage::checkpoint::{Floors, Manifest, Pace, bundle_of};
+use gridlog_storage::checkpoint::{Floors, Manifest, Pace, bundle_of, room_to_grow};
 use gridlog_storage::fs::is_out_of_space;
 
 use super::copy_guard::CopyGuard;
@@ -170,7 +170,10 @@ impl Checkpoint {
         // The journal that is written meanwhile stays until the next checkpoint ends, so it may
         // take only half of the room.
         let in_half = (self.state_bytes * 7 / 2).div_ceil(room + journal_writer.journal_bytes());
-        let in_room = in_half.max((remaining * 3 / 2).div_ceil(room));
+        // The journal lapses once what is left is less than its room to grow, so each byte of it takes three.
+        // The files have about two thirds of the bytes that their contents have in memory.
+        let spare = room.saturating_sub(room_to_grow(journal_writer.journal_bytes())).max(1);
+        let in_room = in_half.max((remaining * 2).div_ceil(spare));
         Ok(match in_time.clamp(LEAST_LEAD, MOST_LEAD).max(in_room) {
             lead if lead > MOST_LEAD => Haste::Utmost,
             lead => Haste::Leading(lead),
