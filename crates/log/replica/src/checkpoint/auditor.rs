@@ -17,6 +17,7 @@ use gridlog_protocol::{PartitionId, Slot, StateMachine, alteration, codec};
 use super::copy_guard::CopyGuard;
 use crate::Tuning;
 use crate::lanes::Lanes;
+use crate::sync::thread;
 
 /// Memory is audited this many times as fast as the scrubber reads the disk.
 const SCRUBS_PER_AUDIT_STEP: u64 = 4;
@@ -54,33 +55,54 @@ impl Auditor {
         Ok(())
     }
 
-    /// Audits the whole state without a pause.
+    /// Audits the whole state without a pause. With `parallel`, large partitions are audited on as many
+    /// threads as a load has, which give way to all others.
     pub fn audit_all<S: StateMachine>(
         lanes: &Lanes<S>,
         guard: &CopyGuard,
         tuning: &Tuning,
+        parallel: bool,
     ) -> io::Result<()> {
         for index in 0..lanes.count() {
             let global = lanes.lock(index).checked_global();
             lanes.encode_global(&global)?;
         }
         let mut pass = Auditor { left: lanes.used_partitions(), steps_to_skip: 0 };
+        let threads = if parallel { tuning.load_threads.max(tuning.load_cores) } else { 1 };
         while !pass.left.is_empty() {
-            pass.audit_next(lanes, guard, tuning)?;
+            // Each clone may come to be copied, so further ones are taken only while that would fit.
+            let (mut groups, mut bytes) = (Vec::new(), 0);
+            while groups.is_empty() || groups.len() < threads && guard.has_room_for(2 * bytes) {
+                groups.push(pass.clone_next(lanes, tuning));
+                bytes += groups.last().map_or(0, |it| it.bytes);
+            }
+            let _counted = guard.count_clone(bytes);
+            let is_large = |it: &mut Group<S>| parallel && it.bytes >= tuning.large_partition_bytes;
+            let large = Vec::from_iter(groups.extract_if(.., is_large));
+            groups.into_iter().try_for_each(|it| it.audit(lanes))?;
+            audit_on_threads(large, lanes, tuning)?;
         }
         Ok(())
     }
 
-    /// Audits the next partition, and returns how much work that was. Each lock may wait for a round,
-    /// so small partitions that follow it in its lane are cloned with it.
+    /// Audits the next partition, and returns how much work that was.
     fn audit_next<S: StateMachine>(
         &mut self,
         lanes: &Lanes<S>,
         guard: &CopyGuard,
         tuning: &Tuning,
     ) -> io::Result<u64> {
-        let Some(first) = self.left.pop() else { return Ok(0) };
-        let (lane, mut snapshots, mut bytes) = (lanes.lock_for(first), Vec::new(), 0);
+        let group = self.clone_next(lanes, tuning);
+        let bytes = group.bytes;
+        let _counted = guard.count_clone(bytes);
+        group.audit(lanes).map(|()| bytes)
+    }
+
+    /// Each lock may wait for a round, so small partitions that follow the next in its lane are cloned with it.
+    fn clone_next<S: StateMachine>(&mut self, lanes: &Lanes<S>, tuning: &Tuning) -> Group<S> {
+        let (mut snapshots, mut bytes) = (Vec::new(), 0);
+        let Some(first) = self.left.pop() else { return Group { snapshots, bytes } };
+        let lane = lanes.lock_for(first);
         let mut next = lane.snapshot(first);
         while let Some(snapshot) = next.take() {
             bytes += snapshot.size_bytes().max(PARTITION_BYTES);
@@ -90,10 +112,38 @@ impl Auditor {
                 self.left.pop_if(|_| next.is_some());
             }
         }
-        drop(lane);
-        let _counted = guard.count_clone(bytes);
-        snapshots.into_iter().try_for_each(|snapshot| lanes.audit(&snapshot)).map(|()| bytes)
+        Group { snapshots, bytes }
     }
+}
+
+/// Partitions that were cloned together, and how much work they are.
+struct Group<S> {
+    snapshots: Vec<Snapshot<S>>,
+    bytes: u64,
+}
+
+impl<S: StateMachine> Group<S> {
+    fn audit(self, lanes: &Lanes<S>) -> io::Result<()> {
+        self.snapshots.into_iter().try_for_each(|snapshot| lanes.audit(&snapshot))
+    }
+}
+
+fn audit_on_threads<S: StateMachine>(
+    groups: Vec<Group<S>>,
+    lanes: &Lanes<S>,
+    tuning: &Tuning,
+) -> io::Result<()> {
+    if groups.is_empty() {
+        return Ok(());
+    }
+    let audit = |group: Group<S>| {
+        (tuning.give_way)();
+        group.audit(lanes)
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(groups.into_iter().map(|it| scope.spawn(move || audit(it))));
+        threads.into_iter().try_for_each(|it| it.join().expect("no audit panics"))
+    })
 }
 
 impl<S: StateMachine> Lanes<S> {

@@ -123,7 +123,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             Job::Spool(job) => return job.run(&self.journal_writer),
             Job::Audit => {
                 let JournalWriter { copy_guard, tuning, .. } = &*self.journal_writer;
-                _ = Auditor::audit_all(&self.lanes, copy_guard, tuning);
+                _ = Auditor::audit_all(&self.lanes, copy_guard, tuning, self.parallel);
                 Event::Audited(self.lanes.alteration())
             }
             Job::ReadVerdict => Event::Verdict(Verdict::read(&self.journal_writer.fs)?),

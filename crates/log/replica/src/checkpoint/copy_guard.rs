@@ -43,10 +43,15 @@ impl CopyGuard {
         self.state_bytes.store(state_bytes, Relaxed);
     }
 
-    /// Counts the clone that is about to be written. There is at most one at a time.
+    /// Counts the clones that are about to be written or audited. They are counted together, and one such count lives at a time.
     pub fn count_clone(&self, bytes: u64) -> CountedClone<'_> {
         self.clone_bytes.store(bytes, Relaxed);
         CountedClone(self)
+    }
+
+    /// Whether full copies of clones of this size would fit beside the state.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.state_bytes.load(Relaxed).saturating_add(bytes) <= self.limit_bytes
     }
 
     pub fn is_armed(&self) -> bool {
