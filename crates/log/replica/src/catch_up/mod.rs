@@ -68,7 +68,7 @@ enum Stage {
     Draining(Offer),
     /// The executor is working out which of the peer's files are needed.
     Planning(Offer),
-    StateTransfer(Download),
+    StateTransfer(Box<Download>),
     /// The peer replaced a file during the transfer, and has been asked for its checkpoint again.
     Restarting(Option<PartialCopy>),
 }
@@ -439,8 +439,9 @@ impl Replica {
         if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.id == attempt)
             && let Stage::Planning(offer) = &mut catch_up.stage
         {
-            catch_up.stage =
-                Stage::StateTransfer(Download::new(attempt, std::mem::take(offer), files, offset));
+            catch_up.stage = Stage::StateTransfer(
+                Download::new(attempt, std::mem::take(offer), files, offset).into(),
+            );
         }
     }
 
