@@ -406,24 +406,25 @@ fn a_busy_partition_is_saved_between_checkpoints_so_that_its_writes_need_not_be_
     shard.assert_catches_up(0);
 }
 
-/// The first replica's lanes finish their rounds only twice a second, so it lags by up to a second.
+/// The first replica's lanes finish their rounds only four times a second, so it lags by up to half a second.
 fn lag_for(shard: &mut Shard, seconds: u32) {
-    for _ in 0..2 * seconds {
+    for _ in 0..4 * seconds {
         shard.nodes[0].stalled = false;
         shard.churn(1);
         shard.nodes[0].stalled = true;
-        shard.churn(49);
+        shard.churn(24);
     }
 }
 
-/// The first replica has been too far behind to serve, and now lags by less than that.
+/// The first replica has restarted, and lags by less than would stop it from serving.
 fn nearly_back() -> Shard {
     let mut shard = Shard::new(2);
     lag_for(&mut shard, 2);
     assert!(shard.replica(0).serving, "one that has been level may lag a little");
-    shard.churn(300);
+    shard.restart(0);
     lag_for(&mut shard, 3);
-    assert!(!shard.replica(0).serving && shard.replica(0).backlog < Duration::from_secs(2));
+    let replica = shard.replica(0);
+    assert!(!replica.serving && replica.backlog < Duration::from_secs(2), "{replica:?}");
     shard
 }
 

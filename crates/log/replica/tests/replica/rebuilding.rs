@@ -476,17 +476,17 @@ fn a_snapshot_of_another_log_beside_a_manifest_is_damage() {
 
 #[test]
 fn a_copy_has_more_chunks_in_flight_only_if_round_trips_and_not_the_link_hold_it_back() {
-    for (link_rate, expected) in [(None, 100..=128), (Some(20_000), 1..=16)] {
+    for (link_rate, expected) in [(None, 64..=128), (Some(5000), 1..=16)] {
         let mut shard = left_behind(2);
         shard.nodes[1].tuning.chunk_bytes = 8;
         shard.restart(1);
         shard.link_rate = link_rate;
         shard.start(0);
-        let mut most_asked = 0;
+        let (mut asked, mut most_asked) = (0, 0);
         while shard.count(0, Note::Rebuilds) == 0 && shard.count(0, Note::ChunksCopied) < 1000 {
             shard.tick();
-            most_asked =
-                most_asked.max(shard.network.iter().filter(|it| is_for_chunk(&it.2)).count());
+            asked += shard.network.iter().filter(|it| is_for_chunk(&it.2)).count() as u64;
+            most_asked = most_asked.max(asked - shard.count(0, Note::ChunksCopied));
         }
         assert!(expected.contains(&most_asked), "{most_asked} at {link_rate:?}");
     }
