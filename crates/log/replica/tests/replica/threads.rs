@@ -259,7 +259,7 @@ impl Driver {
 fn a_copys_large_files_are_parsed_as_they_arrive_if_there_is_memory_and_they_stay_on_the_disk() {
     let (mut log, source_fs) = (Log::new(&Arc::new(membership(1))), MemFs::new());
     let mut source = Driver::load(source_fs.clone(), NodeId(0));
-    (0..20_u8).for_each(|key| _ = log.write(Op::Put { key: &[key], value: &[key; 3000] }));
+    (0..20_u8).for_each(|key| log.write(Op::Put { key: &[key], value: &[key; 3000] }));
     source.apply(&log);
     source.wait_for(|event| match event {
         Ok(Event::Saved(it)) => (it.durable == log.end() && it.checkpoints > 0).then_some(()),
