@@ -82,6 +82,8 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
         large_partition_bytes: any().large_partition_bytes,
         page_bytes: any().page_bytes,
         load_threads: any().load_threads,
+        load_cores: 0,
+        give_way: || {},
         chunk_bytes: any().chunk_bytes,
         migration_chunk_bytes: any().migration_chunk_bytes,
         pending_backlog_bytes: any().pending_backlog_bytes,
