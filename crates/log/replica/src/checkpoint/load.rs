@@ -27,6 +27,10 @@ use crate::sync::thread;
 /// A load of a larger folder keeps every core busy for long enough to delay an acceptor on the same machine.
 const LONG_LOAD_BYTES: u64 = 256 << 20;
 
+/// Each thread that reads snapshots has buffers, and a partition whose old results are not yet swept. So a
+/// further one needs this much of the memory that is allowed beside the state.
+const ALLOWANCE_PER_READER_BYTES: u64 = 64 << 20;
+
 pub(crate) struct Loader<'a, S, F: Fs> {
     pub lanes: &'a Lanes<S>,
     pub journal_writer: &'a JournalWriter<F>,
@@ -84,7 +88,9 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         self.journal_writer.placed_at.store(manifest.placed_at().0, Relaxed);
 
         let (mut whole_at, mut outdated) = (manifest.slot(), Vec::new());
-        let threads = self.lanes.load_threads().max(self.journal_writer.tuning.load_cores);
+        let roomy = self.lanes.allowance_bytes() / ALLOWANCE_PER_READER_BYTES;
+        let cores = self.journal_writer.tuning.load_cores.min(roomy as usize);
+        let threads = self.lanes.load_threads().max(cores);
         let reader = SnapshotReader { files, threads: self.parallel.then_some(threads) };
         let (logs, snapshots) = reader.read_newest(
             present.into_iter().collect(),
