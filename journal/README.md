@@ -20,6 +20,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [One rule to keep logs apart](keeping-logs-apart.md)
 - [Log time](log-time.md), and three ways in which a lease could have been shortened
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
+- [Three large servers](servers.md): several members in one process, the beat, pinning, and what slow requests wait for
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures
 - [Which test carries out each remedy](remedies-of-health.md) that `gridlog health` names
 - [Cut links](cut-links.md): falling back from the short path, and a leader that gives way
@@ -74,7 +75,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The event loop](event-loop.md), [the client](client.md) and [TLS](tls.md)
 - [What a node's key, a local process and a tenant may do](confining-keys.md)
 - [Introducing a sidecar's clients](introducing-a-sidecars-clients.md), so that its key does only what they may
-- [A batcher on each frontend's host](sidecars.md), and [what a small request costs](small-requests.md)
+- [A batcher on each frontend's host](sidecars.md), [why clients left it and stayed away](staying-with-a-sidecar.md), and [what a small request costs](small-requests.md)
 - [Charging tenants at the edge](charging-tenants.md): one account for each, and backpressure
 - [Telling a heavy tenant from a flood](heavy-or-flooding.md): by its backlog, and not by its rate
 - [What a quiet tenant waits for](what-a-quiet-tenant-waits-for.md): huge pages, unread answers and a flood's first burst
@@ -109,7 +110,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The baseline](baseline.md), and the earlier figures [on one machine](figures-on-one-machine.md) and [on many](figures-on-many-machines.md), whose raw reports are in [`results/`](results)
 - [Winning back the tail](winning-back-the-tail.md): a shorter walk for the state hash, fewer checkpoints, and why the hash is not sliced
 - [The baseline](baseline.md)
-- [The load generator](load-generator.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
+- [The load generator](load-generator.md), [what a request costs on the client's side](cheaper-clients.md), and [workloads that a split namespace will find hard](unkind-workloads.md)
 - [What makes the tail](the-tail.md)
 - The bottlenecks in turn, [on one machine](one-machine-bottlenecks.md) and [between machines](many-machines.md)
 - [A cheaper replica](a-cheaper-replica.md): reads, replies and memory
@@ -141,6 +142,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Checking the executor's threads](thread-schedules.md)
 - [Importing hostile names](importing-hostile-names.md), and [requests that never left the client](unsent-requests.md)
 - [Listing a tree that is being renamed](export-under-renames.md)
+- [A recursive list](scan.md)
 - [Fuzzing](fuzzing.md) and [planted bugs](planted-bugs.md)
 - [An independent check, from outside](outside-check.md), and [which promises held in which run](checking-the-promises.md)
 - [The outside check of format 6](outside-check-of-format-6.md), and [a second one](second-outside-check-of-format-6.md)

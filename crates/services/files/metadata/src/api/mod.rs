@@ -5,9 +5,12 @@ mod collection;
 mod details;
 mod forcing;
 mod general;
+mod invalid;
 mod layout;
 mod lock_depth;
 mod reply;
+mod revival;
+mod scan;
 mod trash;
 mod txn;
 
@@ -20,8 +23,11 @@ pub use self::collection::*;
 pub use self::details::*;
 pub use self::forcing::*;
 pub use self::general::*;
+pub use self::invalid::{PATH_RULES, fault_of_path};
 pub use self::layout::*;
 pub use self::reply::*;
+pub use self::revival::*;
+pub use self::scan::*;
 pub use self::trash::*;
 pub use self::txn::*;
 use crate::hidden::home_of_trash;
@@ -299,6 +305,25 @@ pub enum Op<'a> {
     /// Asks the home partition who holds the entry `id` in the trash of the volume at `path`. Answers
     /// [`Answer::Holders`].
     TrashHolders { path: &'a str, id: u64 },
+    /// Consumes a row that is younger than its volume's [floor](Collection::WithFloor), or gives
+    /// [`Error::NotFound`]. A dead file returns to the free `path` with its ID. With `if_version` the row is of
+    /// former data, which the file at `path` gets back. `fields` must have the row's data. Answers [`Answer::Changed`].
+    Revive {
+        path: &'a str,
+        row: DeadRow,
+        #[serde(borrow)]
+        fields: Fields<'a>,
+        if_version: Option<u64>,
+    },
+    /// Asks the partition `from.queue` what it keeps of the deleted entries of the volume at `path`, with a page of
+    /// `limit` rows from `from` on. Answers [`Answer::Remains`].
+    Remains { path: &'a str, from: DeadRow, limit: u32 },
+    /// Answers [`Answer::Scanned`], or [`Answer::FullScanned`]. Only [`Scan::decode`] reads it.
+    Scan {
+        #[serde(borrow, deserialize_with = "scan::refuse")]
+        scan: Scan<'a>,
+        is_full: bool,
+    },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -375,6 +400,9 @@ pub enum Answer {
     Dead(DeadPage),
     /// Whether the whole page was still there, and is now forgotten. Otherwise nothing was.
     Forgotten(bool),
+    Remains(Box<Remains>),
+    Scanned(ScanPage<Entry>),
+    FullScanned(ScanPage<FullEntry>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -465,8 +493,10 @@ impl<'a> Op<'a> {
                 | Op::ListFullPart { .. }
                 | Op::TrashList { .. }
                 | Op::TrashHolders { .. }
+                | Op::Remains { .. }
                 | Op::FindLease { .. }
                 | Op::CollectList { .. }
+                | Op::Scan { .. }
                 | Op::NeedsReaping
         )
     }
@@ -504,6 +534,8 @@ impl<'a> Op<'a> {
             | Op::RemoveAll { path, .. }
             | Op::RemoveLeased { path, .. }
             | Op::CollectAbandon { path }
+            | Op::Revive { path, .. }
+            | Op::Remains { path, .. }
             | Op::MakeAll { path, .. }
             | Op::TrashSet { path, .. }
             | Op::TrashList { path, .. }
@@ -543,6 +575,7 @@ impl<'a> Op<'a> {
             | Op::Table { path, .. }
             | Op::Sizes { path, .. }
             | Op::ListPart { path, .. }
+            | Op::Scan { scan: Scan { path, .. }, .. }
             | Op::Survey { path, .. } => path,
             Op::Holdings { .. } | Op::NeedsReaping | Op::Reap => "/",
         }
@@ -593,6 +626,7 @@ impl<'a> Op<'a> {
             Op::CollectList { after: Some(receipt), .. } | Op::CollectForget { receipt, .. } => {
                 Some(receipt.queue)
             }
+            Op::Remains { from, .. } => Some(from.queue),
             _ => None,
         }
     }
@@ -603,12 +637,14 @@ impl<'a> Op<'a> {
             return Route::One(queue);
         }
         let (path, home) = (self.path(), partition_of(self.path()));
-        let other = match self.destination() {
-            Some(to) => partition_of(to),
-            None if self.is_copied_to_catalogue() && path.len() == 1 + volume_of(path).len() => {
+        let other = match (self.destination(), self) {
+            (Some(to), _) => partition_of(to),
+            (_, Op::Revive { row, .. }) => row.queue,
+
+            _ if self.is_copied_to_catalogue() && path.len() == 1 + volume_of(path).len() => {
                 ROOT_PARTITION
             }
-            None => home,
+            _ => home,
         };
         if other == home { Route::One(home) } else { Route::two(home, other) }
     }

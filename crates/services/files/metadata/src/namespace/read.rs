@@ -111,6 +111,7 @@ impl Namespace {
             Op::ListFull { after, limit, .. } | Op::ListFullPart { after, limit, .. } => {
                 self.list_full(log_ms, path, after, limit)?
             }
+            Op::Scan { scan, is_full } => return self.scan(log_ms, (path, scan), is_full, result),
             Op::QuotaGet { .. } => self.quota(path)?,
             Op::Routes { after, extra_bytes, .. } => {
                 self.routes(path, after.unwrap_or(""), extra_bytes)?
@@ -120,6 +121,9 @@ impl Namespace {
                 let reply = self.list_dead(log_ms, path.name(), after, min_age_s, limit);
                 codec::append(&reply, result);
                 return Ok(());
+            }
+            Op::Remains { from, limit, .. } => {
+                Answer::Remains(self.remains(log_ms, path.name(), from, limit)?.into())
             }
             Op::NeedsReaping => {
                 self.needs_reaper(log_ms).then_some(Answer::Done).ok_or(Error::NotFound)?
