@@ -1,6 +1,6 @@
 # long-paths-are-not-spread-for-load
 
-**Open.**
+**Mended.** A sample now has room for the longest path, and a replica bounds its samples by their bytes.
 
 **Found by** [a comparison of spread and whole volumes](../spread-or-whole.md#deep-paths-is-never-cut).
 
@@ -8,4 +8,4 @@
 
 **Likely cause.** The planner chooses its cuts from samples of requests, and a sample keeps only the first 512 bytes (`MAX_SAMPLE_BYTES`).
 
-**Test.** `samples_tell_apart_requests_that_differ_only_after_a_long_prefix` is expected to fail. It tests the sampler, and not the planner.
+**Test.** `samples_tell_apart_requests_that_differ_only_after_a_long_prefix` was expected to fail, and now passes. It tests the sampler, and not the planner.

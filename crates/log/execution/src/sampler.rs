@@ -17,8 +17,8 @@ use crate::budget::Cost;
 /// The estimated work that one sample stands for.
 pub const SAMPLE_PERIOD: Duration = Duration::from_micros(500);
 const PERIOD_NS: i64 = SAMPLE_PERIOD.as_nanos() as i64;
-/// A longer request is cut short.
-const MAX_SAMPLE_BYTES: usize = 512;
+/// A longer request is cut short. This is enough for a path of 4 KiB.
+const MAX_SAMPLE_BYTES: usize = 4200;
 /// A replay never takes its samples, so their number is bounded.
 const MAX_UNTAKEN_SAMPLES: usize = 1024;
 /// A typical write of 170 bytes takes a busy lane about 3 µs, with its session and its reply.
@@ -76,14 +76,13 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "long-paths-are-not-spread-for-load")]
     fn samples_tell_apart_requests_that_differ_only_after_a_long_prefix() {
         let [first, second] = [b'a', b'b'].map(|last| {
             let mut sampler = Sampler::default();
-            sampler.on_command(PartitionId(1), &[&[0; 600][..], &[last]].concat());
+            sampler.on_command(PartitionId(1), &[&[0; 4096][..], &[last]].concat());
             sampler.samples.remove(0)
         });
-        assert!(first != second, "long-paths-are-not-spread-for-load");
+        assert_ne!(first, second);
     }
 
     #[test]
