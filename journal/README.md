@@ -41,6 +41,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Healing across three zones](healing.md): the design, the model checker, the simulator and lost service
 - [What the log records about a replica](replica-flags.md) that has diverged, or has yet to start
 - [Why a grid on three plain hosts does not shrink by default](shrinking-by-default.md)
+- [Coming back sooner](coming-back-sooner.md): loads on all cores, a copy's window, and when a returning replica serves
 - [A zone that returns under load](returning-under-load.md): where a large replica's time goes, busy partitions, and copying votes
 - [Rehearsing three zones between machines](three-zones-rehearsal.md)
 - [Proving it at scale](proving-it-at-scale.md)

@@ -53,6 +53,16 @@ We first tried that test on whole partitions, on paper. It would have kept two q
 On real processes the queue was then left whole. But the quota's directory was cut all the same, since it was still filling, and 14 s later the cut had not been undone.
 So a quota now counts with ten seconds of its growth, and a volume that is behind is sampled in every round and judged within 2 s.
 
+| 150,000 a second under a full quota, five cores of a busy machine | Answered | Refused in the run |
+| --- | --: | --: |
+| `fc5e80c7`, 14 s | 74,700 | 972,000 |
+| Quotas read before a cut, 14 s | 75,200 | 1,020,000 |
+| With ten seconds of their growth, 10 s | 149,800 | 0 |
+
+**A quota that fills later is still painful.** With room for 1.2 million files, the directory was cut while it grew. The undoing began 11 s after the quota had filled, and made about one transfer a second.
+We think that the lock queue refuses a transfer, since nearly every range has a create that has waited for over 250 ms. It was speeding up as the parts shrank, and had not ended 16 s later.
+Gathering a directory before its quota fills would avoid that, but the planner cannot read a split directory's limits without a count.
+
 ## The busiest ranges first
 
 A move took its ranges in the order of their names, so relief came in proportion to the bytes. Its steps now wait in order of the samples in their ranges.

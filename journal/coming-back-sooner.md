@@ -1,0 +1,39 @@
+# Coming back sooner
+
+## What had been measured
+
+- At `db916e27`, a zone that failed and returned cost 3.3 s of service with a shard of 1.8 GB, nearly all at its return. Its replica loaded on the cores that the others used, and served while it was still up to 2 s behind.
+- A rebuild copied 113 MB/s from a disk of 1.2 GB/s, and 59 MB/s where a round trip took about 50 ms. It had 4 MiB in flight, and loaded only afterwards.
+- Copying from two peers was refuted: they bundle partitions differently, so a mix of their files can lack one.
+- [At full size](where-the-time-goes.md), a replica of 14 GB on eight cores read its snapshots in 16 s and replayed for 22 s. Journals lapsed during the import, on disks that were under 30% busy.
+
+## The limits
+
+A file takes about 45 bytes in a snapshot, and one thread parses 3 million a second. So eight cores allow 24 million files a second, and a disk of 1.2 GB/s allows 27 million.
+The journal comes on top. It may be as large as the snapshots, and a thread replays a byte in about 8 ns, so on eight cores it can take as long again. Checkpoints cost about a microsecond for each write already, so we did not make them more frequent.
+A copy is bounded by the slower disk, which syncs after each 4 MiB, and by the two nodes' own threads, which checksum and encrypt every chunk.
+
+## What changed
+
+**A load uses all the cores.** It used four, or one for each lane. Checkpoints are still as frequent as four threads need, so more cores shorten a restart and do not lengthen the journal.
+A volume that [its import has cut into 16 partitions](judging-cuts.md) also gives those threads enough to share.
+
+**A load of over 256 MiB has a lower priority.** Our first niceness was 10. Beside a dozen compilers for each core, a restart then took 21.6 s where the old program took 6.1. It is now 5.
+
+**A returning replica waits until it is level.** It needs to know whether a peer can do better, and peers already report how far their disks reach, three times a second. A report is judged when it arrives, since a replica that lags by less than a period
+would otherwise seem to have drawn level just before each. No message changed. The lag is measured only from the end of a load, so the first 20 ms of it prove nothing.
+
+**A copy's window** is what was stored in the last two round trips and 20 ms, from 16 to 128 chunks. On a thin link it stays at 16. The source asks its disk for six chunks at a time, where it read one and waited.
+
+**Large files are parsed as they arrive,** while the process is under three quarters of its limit. The load takes a parsed file only if that very version is still on the disk.
+
+**The pace of a checkpoint** took all the free room to be the journal's. But the journal lapses once less than twice its size is free, so only a third of the rest is. We found this by reading, after the lapses at full size, and have not shown that it was their cause.
+
+**An operator's audit** took one partition at a time, on the thread that also writes checkpoints. It now takes one for each core, while full copies of their clones would fit.
+
+## Not done
+
+- `large-shard-restarts-slowly` stays open, since [no design keeps 2 s for every size](bugs/large-shard-restarts-slowly.md).
+- `urgent-checkpoint-restarts-a-copy` stays open. A quicker copy makes it rarer. A source that has no room on its disk or in its memory for the version that is being copied must still drop it, or stop trimming the log.
+- `full-log-stops-lists` needs a new kind of query, which was not built.
+- Votes, catching up, migration and backups still each have their own downloader.
