@@ -9,8 +9,8 @@ use gridlog_backup::{Past, Place};
 use gridlog_machine::parts::Routing;
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{
-    Answer, FullEntry, Kind, Op, ROOT_PARTITION, Range, Reply, Wanted, decode_reply, partition_of,
-    volume_of,
+    Answer, FullEntry, Kind, MAX_PATH_BYTES, Op, ROOT_PARTITION, Range, Reply, Wanted,
+    decode_reply, partition_of, volume_of,
 };
 use gridlog_program::moment::{self, Moment};
 use gridlog_protocol::{PartitionId, StateMachine, codec};
@@ -30,6 +30,10 @@ type Table = HashMap<String, Vec<Range>>;
 
 pub fn join(directory: &str, name: &str) -> String {
     [directory.trim_end_matches('/'), "/", name].concat()
+}
+
+pub fn out_of_reach(directory: &str) -> String {
+    format!("cannot read {}: its path is over 4,096 bytes long", escape::line(directory))
 }
 
 impl PastTree {
@@ -67,7 +71,8 @@ impl PastTree {
     }
 
     /// Visits `top` and all below it: each directory before its entries, and those in the order of their names.
-    pub fn walk(&self, top: &str, visit: &mut Visit<'_>) -> anyhow::Result<()> {
+    /// Returns the directories that it could not enter, since renames had made their paths too long.
+    pub fn walk(&self, top: &str, visit: &mut Visit<'_>) -> anyhow::Result<Vec<String>> {
         let table = self.table(top)?;
         self.enter((top, self.stat(top)?), owner_of(&table, top), &table, visit)
     }
@@ -78,12 +83,13 @@ impl PastTree {
         owner: PartitionId,
         table: &Table,
         visit: &mut Visit<'_>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Vec<String>> {
         let is_directory = entry.attributes.kind == Kind::Directory;
         visit(path, entry)?;
-        if !is_directory {
-            return Ok(());
+        if !is_directory || path.len() > MAX_PATH_BYTES {
+            return Ok(Vec::from_iter(is_directory.then(|| path.into())));
         }
+        let mut unread = Vec::new();
         let whole = [Range { start: String::new(), owner }];
         let (ranges, mut after) = (table.get(path).map_or(&whole[..], |it| it), String::new());
         for (index, range) in ranges.iter().enumerate() {
@@ -95,14 +101,14 @@ impl PastTree {
                 after = page.last().map_or(after, |last| last.name.clone());
                 for entry in page {
                     let below = join(path, &entry.name);
-                    match path {
+                    unread.extend(match path {
                         "/" => self.walk(&below, visit)?,
                         _ => self.enter((&below, entry), range.owner, table, visit)?,
-                    }
+                    });
                 }
             }
         }
-        Ok(())
+        Ok(unread)
     }
 
     /// The next entries that `owner` has of a directory, in the ranges that start before `end`.

@@ -210,6 +210,40 @@ async fn deletes_make_room_under_a_full_quota_and_a_file_that_replaced_another_s
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_newer_file_goes_once_the_one_that_it_replaced_has_found_room() {
+    let site = acme().await;
+    run_all(&site, &["create /v/f --size 60", "quota set /v --bytes 100", "backup --to tuesday"]);
+    let then = listing(&site, "/v");
+    run_all(&site, &["rm /v/f", "create /v/f --size 10", "create /v/big --size 80"]);
+    site.run("rollback /v --from tuesday");
+    assert_eq!(listing(&site, "/v"), then);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn former_data_returns_only_if_the_present_data_will_be_reported() {
+    let site = acme().await;
+    run_all(&site, &["collect on /v --overwrites --floor 1h", "set-attr /v/photos/a --data two"]);
+    site.run("collect on /v");
+    site.refuses("rollback /v --from monday", "would not report the present data");
+    run_all(&site, &["collect on /v --overwrites", "rollback /v --from monday"]);
+    assert_eq!(site.files.stat_full("/v/photos/a").await.unwrap().1.data, b"one");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_directory_beyond_the_longest_path_is_named_and_stops_nothing_else() {
+    let site = acme().await;
+    site.run(&format!("mkdir -p /v/a{}", "/d".repeat(2040)));
+    run_all(&site, &[&format!("mv /v/a /v/{}", "n".repeat(255)), "backup --to tuesday"]);
+    let export = site.command("export / --from tuesday").output().unwrap();
+    assert!(
+        !export.status.success() && String::from_utf8(export.stdout).unwrap().contains("photos/b")
+    );
+    site.run("rm /v/photos/b");
+    site.refuses("rollback /v --from tuesday", "over 4,096 bytes long");
+    site.run("stat /v/photos/b");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn it_needs_a_trash_and_the_same_cluster_and_volume() {
     let site = acme().await;
     let restored =

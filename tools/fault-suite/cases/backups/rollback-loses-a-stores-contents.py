@@ -91,7 +91,7 @@ def scenario():
         catch_up(cluster)
         if CONTROL:
             stop_writing.set()
-        mover = cluster.spawn("volume", "move", "/acme", 1 - cluster.shard_of("/acme"))
+        mover = cluster.spawn("volume", "move", "/acme", random.randrange(2))
         doomed = type_in(cluster, rollback, cluster.dir)
         time.sleep(random.uniform(0, 1))
         end(doomed)

@@ -61,7 +61,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         "{} is of another cluster, in which the same IDs may name other files",
         args.from
     );
-    let (volume_id, past) = (then.stat(volume)?.attributes.id, read_past(&then, top)?);
+    let (volume_id, (past, unread)) = (then.stat(volume)?.attributes.id, read_past(&then, top)?);
     then.past.retain(|_| false);
     with_client(&args.timeout, &cluster, async |client| {
         let files = &Namespace::from(client);
@@ -91,15 +91,16 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
             stand_ins,
             obstacles,
             settled,
+            unread,
         };
         Run::new((files, &cluster), top, plan, args.dry_run).finish().await
     })
 }
 
-fn read_past(then: &PastTree, top: &str) -> anyhow::Result<Tree> {
+fn read_past(then: &PastTree, top: &str) -> anyhow::Result<(Tree, Vec<String>)> {
     let anchor = top.rsplit_once('/').map(|it| it.0).filter(|it| !it.is_empty());
     let (mut tree, mut above) = (Tree::below(anchor.unwrap_or("/")), vec![(0, ANCHOR)]);
-    then.walk(top, &mut |path, entry| {
+    let unread = then.walk(top, &mut |path, entry| {
         let (depth, id) = (path.matches('/').count(), entry.attributes.id);
         above.retain(|it| it.0 < depth);
         let is_unique = tree.insert(above[above.len() - 1].1, entry);
@@ -110,7 +111,7 @@ fn read_past(then: &PastTree, top: &str) -> anyhow::Result<Tree> {
         above.push((depth, id));
         Ok(())
     })?;
-    Ok(tree)
+    Ok((tree, unread))
 }
 
 async fn collects(files: &Namespace, volume: &str) -> Result<bool, Error> {

@@ -54,6 +54,10 @@ pub enum Obstacle {
     Gone,
     #[error("its data has changed, and the former contents may have been erased")]
     OtherData,
+    #[error(
+        "its data has changed, and the volume would not report the present data; give `collect on` --overwrites"
+    )]
+    WouldLeak,
     #[error("it is older than that moment, and was elsewhere then")]
     Foreign,
     #[error("it is newer, and what it replaced cannot return")]
@@ -84,6 +88,8 @@ pub struct Plan<'a> {
     /// By the IDs of the past, or of the present for entries that the past lacks.
     pub obstacles: HashMap<u64, Obstacle>,
     pub settled: HashSet<u64>,
+    /// The directories of either tree whose paths are too long for them to be read.
+    pub unread: Vec<String>,
 }
 
 impl Write {
@@ -202,7 +208,12 @@ impl Plan<'_> {
             // A file without data had no contents that could have been erased.
             let is_safe =
                 self.assumes_contents || self.keeps_overwritten && old.details.data.is_empty();
+            // The present data must become a row in its turn. Otherwise its contents would stay in the store for ever.
+            let may_replace = self.keeps_overwritten || now.details.data.is_empty();
             match self.row_of(id, Some(&old.details.data)) {
+                Some(_) if has_other_data && !may_replace => {
+                    self.obstacles.insert(past, Obstacle::WouldLeak);
+                }
                 Some(row) if has_other_data => {
                     writes.push((past, Write::Revive { id, row, to: None }))
                 }

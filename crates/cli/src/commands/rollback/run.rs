@@ -14,7 +14,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use super::plan::{Obstacle, Plan, Write};
 use super::send::{pretend, send};
 use super::tree::ANCHOR;
-use crate::commands::past::join;
+use crate::commands::past::{join, out_of_reach};
 use crate::commands::remains;
 use crate::common::eprintln;
 use crate::{errors, escape};
@@ -74,7 +74,7 @@ impl<'a> Run<'a> {
             {
                 return self.report();
             }
-            self.plan.obstacles.retain(|_, it| !lacks_room(it));
+            self.plan.obstacles.retain(|_, it| !lacks_room(it) && *it != Obstacle::Replaces);
         }
     }
 
@@ -133,14 +133,20 @@ impl<'a> Run<'a> {
                 let path = &self.plan.present.path(id);
                 match self.list(path, "").await {
                     // It has moved or gone meanwhile.
-                    Err(Error::Rejected(NotFound | NotADirectory)) => Ok((id, Vec::new())),
-                    listed => listed.map(|it| (id, it)).map_err(|it| self.explain(it, path)),
+                    Err(Error::Rejected(NotFound | NotADirectory)) => Ok((id, Some(Vec::new()))),
+                    Err(Error::Rejected(Invalid)) => Ok((id, None)),
+                    listed => listed.map(|it| (id, Some(it))).map_err(|it| self.explain(it, path)),
                 }
             };
             let lists = stream::iter(directories).map(read).buffer_unordered(LISTS_AT_ONCE);
             let lists: Vec<_> = lists.try_collect().await?;
-            directories =
-                lists.into_iter().flat_map(|(id, entries)| self.add(id, entries)).collect();
+            directories = Vec::new();
+            for (id, entries) in lists {
+                match entries {
+                    Some(entries) => directories.extend(self.add(id, entries)),
+                    None => self.plan.unread.push(self.plan.present.path(id)),
+                }
+            }
         }
         Ok(())
     }
@@ -317,7 +323,9 @@ impl<'a> Run<'a> {
             false => format!("left {}: {why}", escape::line(present.path(id))),
         };
         let mut lines = Vec::from_iter(obstacles.iter().map(describe));
+        lines.extend(self.plan.unread.iter().map(|path| out_of_reach(path)));
         lines.sort_unstable();
+        lines.dedup();
         lines.iter().for_each(|line| eprintln!("{line}"));
         let counts =
             Vec::from_iter(self.counts.iter().map(|(verb, count)| format!("{verb} {count}")));

@@ -8,6 +8,7 @@ mod walker;
 
 use std::io::{self, BufWriter, Write};
 
+use anyhow::ensure;
 use gridlog_client::{Cluster, Error, Namespace};
 use gridlog_cluster::stock;
 use gridlog_metadata::api::{Attributes, FullEntry, Kind};
@@ -17,8 +18,8 @@ use indicatif::HumanBytes;
 use self::search::Search;
 use self::walker::{Found, Tree, Walker};
 use super::import::write_record;
-use super::past::PastTree;
-use crate::common::{ConfigPath, Timeout, block_on};
+use super::past::{PastTree, out_of_reach};
+use crate::common::{ConfigPath, Timeout, block_on, eprintln};
 use crate::escape;
 use crate::session::with_client;
 
@@ -84,7 +85,7 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
     if let Command::Export { top, from: Some(from), moment, ids } = &command {
         let past = block_on(PastTree::open(from, moment, &top.path))?;
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-        past.walk(&top.path, &mut |path, FullEntry { attributes, details, .. }| {
+        let unread = past.walk(&top.path, &mut |path, FullEntry { attributes, details, .. }| {
             Ok(export(
                 &top.path,
                 &Found { path: path.into(), attributes, details },
@@ -92,7 +93,14 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
                 &mut out,
             )?)
         })?;
-        return Ok(out.flush()?);
+        out.flush()?;
+        unread.iter().for_each(|path| eprintln!("{}", out_of_reach(path)));
+        ensure!(
+            unread.is_empty(),
+            "{} of the directories could not be read, as listed above",
+            unread.len()
+        );
+        return Ok(());
     }
     let cluster: Cluster = config.cluster_of(stock::METADATA)?;
     let (Command::Find { top, .. } | Command::Du { top, .. } | Command::Export { top, .. }) =

@@ -54,8 +54,11 @@ fn a_young_file_returns_once_with_its_id_and_a_new_version_and_is_never_reported
         let (mut service, row) = bereaved();
         service.at.log_ms += 59_999;
         assert!(service.collect().is_empty());
+        // A check restores each partition, which then does not know its last write.
+        service.log.is_checked = false;
         let outcome = service.run(revive(path, row));
         let (change, written) = service.event(A, revive(path, row), &outcome);
+        service.log.is_checked = true;
         let found = service.stat(path).unwrap();
         assert_eq!((found.id, outcome), (row.id, Ok(Answer::Changed { version: found.version })));
         assert!(found.version > row.position);
