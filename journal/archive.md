@@ -74,3 +74,19 @@ against the oracle, with a bias to the ends. It has a world of its own, so that 
 **MinIO** is the real server, from conda-forge. Debian has only Ceph's gateway, which needs a whole Ceph cluster.
 
 Still open: a base from a replica whose divergence nobody has found yet is believed, if the restored slot is so near that no agreed hash lies between them.
+
+### Measured
+
+On two cores of a busy machine, which ran everything. The aims are for 100 million files and 300,000 writes a second, and were not measured at that size.
+
+| | Size | Result |
+| --- | --- | --- |
+| Lost when everything is killed, with MinIO | Two shards, about 30 writes a second | 0.2 to 1.2 s in 20 runs |
+| A store that is down for 60 s | The same | No gap and no refused write, in 5 runs |
+| The archiver, to a folder | Four shards, 4 million files, 10,000 writes a second | 0.41 to 0.47 s of CPU in a run of 15 s, and 71 to 74 MiB. The journal took about 124 bytes a write |
+| The replicas' CPU in those runs | | 8.5, 9.3 and 9.3 s without it, and 9.5, 9.2 and 10.4 s with it |
+| The writes' p99 | | 36, 39 and 41 ms without it, and 43, 43 and 44 ms with it |
+| A host's restore | One of those shards | 0.7 to 1.9 s. The host that was traced read 43.5 MB, of which about 38 MB were its own |
+
+The replicas' cost and the p99 are within the noise of such a machine, and do not show whether the aims of 3% and 10% are met. The archiver's 3 µs a write include its polling. If they did not, one thread would end near 330,000 writes a second,
+so the full peak may need a process for every few shards. A host also reads the last few segments of every other shard, for their state hashes.

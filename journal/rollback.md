@@ -1,0 +1,57 @@
+# One volume's past: a listing, a rollback, and a floor
+
+## The problem
+
+In a trial of 0.3.0 a tenant overwrote 500,000 files. Giving it yesterday back took a restore of every tenant, two exports and a script, and afterwards the queue of dead files named the contents of
+490,000 live ones. The only listing of one moment was that of a restored cluster.
+
+A first design had the collector skip deaths from before a rollback. [A small exhaustive model](prototypes/rollback_model.py) refuted it: the reaper queues files after their delete is answered, so those deaths count,
+and live contents are erased. The model also refuted reviving a row of any age, judging its age only at the vote, a higher floor that takes rows back, and reviving a row from before a restore.
+Each of those rules is now a planted bug. Snapshots in the cluster were rejected, since changing 5% of the files at random copies most pages.
+
+## A listing
+
+`Past` replays shards as a restore does, and keeps the partitions in memory. The command then sends them the queries that a client would, so it knows nothing of the store's layout.
+It replays the home's shard, asks it for the volume's holders, and replays only the shards that have those.
+
+## A rollback
+
+Both trees are held by ID. An entry of the past is *settled* once it has its old name in a settled directory, and never moves again, so a target's path is always right. If its name is taken, it first comes beside it
+and the two are exchanged. That costs three writes for a replaced file, and nothing leaves a name before its successor is at hand. Writes go in rounds, and a round leaves out a move that is below another of its moves.
+
+The trash does not show what is inside a deleted directory. So such directories return first, under a temporary name, and are read. Newer ones are opened only if an old file is missing.
+
+**Wrong guess: a rollback can be undone exactly.** What it brought back is older than any later moment, and only newer IDs are deleted, so those entries stay and are named. An old ID may have come from another volume, and nothing says so.
+
+An independent review found three faults, each now a test. A newer file stayed although its predecessor had found room in the second pass. Former data was revived after overwrites had been turned off, which leaked the present data.
+One directory beyond 4,096 bytes ended the whole command.
+
+## The floor and revivals
+
+**The floor is a variant of `Collection`,** so it reaches new holders in the vote that already tells them to collect, and no checkpoint has a new field. The ratchet is the `ctime_ms` of each queue's own record, as in the trash.
+A plain `collect_set` keeps the floor, since a store that turns collection on at each start would otherwise take it away.
+
+**A revival is a create or a `set_attr` with one more participant.** The design had the row's data travel in a vote. Here the client sends the data, and the row's partition only says until when that row with that data is young.
+That fits the field in which an undelete has its expiry, so no vote changed its layout, and quotas, memory and the feed use the existing rules.
+
+The metrics of the trash and the dead files come from a command, and not from the replicas, since a volume's parts are on several shards. It asks each holder of each volume once.
+
+## Measured
+
+All on two cores of a busy machine, which also ran the cluster of one shard with one replica, and with the development profile. Each is one run unless two are given.
+
+| | Time | Aim |
+| --- | --- | --- |
+| Export of 10 million files from a backup of 542 MiB | 8.9 s, and 23.0 s with `--ids` | 60 s |
+| Rollback of a million files that were deleted for good | 34.1 and 41.1 s | 60 s |
+| Rollback of a million files from the trash | 46.6 s | 60 s |
+
+The aims are for a cluster of 100 million files, whose shard takes longer to replay. That was not measured. `--ids` builds a JSON value for each entry, which is most of its time.
+A rollback's own thread took 12 to 15 s of CPU, so it would not go below that on more cores. A million *replaced* files take three times the writes, and were not timed.
+
+## What remains
+
+- The simulator's trees and the outside check send no revival. The namespace's scripted tests, random histories on real processes and a fault case with the example store do.
+- `changed_rules.py` has no rule for the floor, since `gridlog pipe` cannot set one. The review tried a mixed shard by hand: both releases refuse it.
+- `--assume-contents` is refused for any volume that collects. A volume that no longer reports overwrites may still have rows of them.
+- The standby site is not built.
