@@ -5,10 +5,12 @@ mod collection;
 mod details;
 mod forcing;
 mod general;
+mod invalid;
 mod layout;
 mod lock_depth;
 mod reply;
 mod revival;
+mod scan;
 mod trash;
 mod txn;
 
@@ -21,9 +23,11 @@ pub use self::collection::*;
 pub use self::details::*;
 pub use self::forcing::*;
 pub use self::general::*;
+pub use self::invalid::{PATH_RULES, fault_of_path};
 pub use self::layout::*;
 pub use self::reply::*;
 pub use self::revival::*;
+pub use self::scan::*;
 pub use self::trash::*;
 pub use self::txn::*;
 use crate::hidden::home_of_trash;
@@ -314,6 +318,12 @@ pub enum Op<'a> {
     /// Asks the partition `from.queue` what it keeps of the deleted entries of the volume at `path`, with a page of
     /// `limit` rows from `from` on. Answers [`Answer::Remains`].
     Remains { path: &'a str, from: DeadRow, limit: u32 },
+    /// Answers [`Answer::Scanned`], or [`Answer::FullScanned`]. Only [`Scan::decode`] reads it.
+    Scan {
+        #[serde(borrow, deserialize_with = "scan::refuse")]
+        scan: Scan<'a>,
+        is_full: bool,
+    },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -391,6 +401,8 @@ pub enum Answer {
     /// Whether the whole page was still there, and is now forgotten. Otherwise nothing was.
     Forgotten(bool),
     Remains(Box<Remains>),
+    Scanned(ScanPage<Entry>),
+    FullScanned(ScanPage<FullEntry>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -484,6 +496,7 @@ impl<'a> Op<'a> {
                 | Op::Remains { .. }
                 | Op::FindLease { .. }
                 | Op::CollectList { .. }
+                | Op::Scan { .. }
                 | Op::NeedsReaping
         )
     }
@@ -562,6 +575,7 @@ impl<'a> Op<'a> {
             | Op::Table { path, .. }
             | Op::Sizes { path, .. }
             | Op::ListPart { path, .. }
+            | Op::Scan { scan: Scan { path, .. }, .. }
             | Op::Survey { path, .. } => path,
             Op::Holdings { .. } | Op::NeedsReaping | Op::Reap => "/",
         }

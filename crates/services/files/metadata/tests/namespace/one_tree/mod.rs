@@ -22,6 +22,7 @@ mod pauses;
 mod ranges;
 mod renames;
 mod revival;
+mod scans;
 mod trash;
 mod txn;
 mod uneven;
