@@ -21,6 +21,8 @@ const (
 	longestPause  = time.Second
 )
 
+var errNoGateway = errors.New("no gateway of this cluster could serve")
+
 // moveOn leaves the gateway of that turn, unless another call has already.
 func (c *Client) moveOn(turn uint64) (hasMoved bool) {
 	c.gateway(turn).answering.Store(false)
@@ -66,7 +68,7 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 	patience, inDoubt, refusals := firstPatience, false, c.cluster.refusals.Load()
 	// The latest failures at a gateway of another cluster, and at any other address.
 	var atOtherCluster error
-	ownCode, ownWhy := ErrUnavailable, errors.New("no gateway of this cluster could serve")
+	ownCode, ownWhy := ErrUnavailable, errNoGateway
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
 		turn, began := c.turn.Load(), time.Now()
 		answer, code, why := attemptBy(ctx, began.Add(min(patience, p.deadline.Sub(began))), c, turn, method, request, p)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -99,8 +100,10 @@ type sharedCall struct {
 	// mayHaveRun is guarded by the stream's mutex.
 	mayHaveRun bool
 	// done gets an item once the fields below are final.
-	done    chan struct{}
-	outcome *pb.Outcome
+	done     chan struct{}
+	response []byte
+	// failure is nil, or has no Error, unless the gateway has failed the call.
+	failure *pb.Outcome
 	header  metadata.MD
 	err     error
 }
@@ -116,8 +119,8 @@ func encodedCall(request proto.Message) (call *sharedCall, err error) {
 
 // free takes back a call that no stream has.
 func (c *sharedCall) free() {
-	if len(c.request) <= fullMessageBytes {
-		*c = sharedCall{request: c.request[:0], done: c.done}
+	if len(c.request)+len(c.response) <= fullMessageBytes {
+		*c = sharedCall{request: c.request[:0], response: c.response[:0], done: c.done}
 		freeCalls.Put(c)
 	}
 }
@@ -156,14 +159,14 @@ func (c *sharedCall) conclude(answer proto.Message, options []grpc.CallOption) e
 	for _, option := range options {
 		if it, ok := option.(grpc.HeaderCallOption); ok {
 			*it.HeaderAddr = c.header
-		} else if it, ok := option.(grpc.TrailerCallOption); ok && c.outcome.Error != "" {
-			*it.TrailerAddr = metadata.Pairs(errorTrailer, c.outcome.Error)
+		} else if it, ok := option.(grpc.TrailerCallOption); ok && c.failure.GetError() != "" {
+			*it.TrailerAddr = metadata.Pairs(errorTrailer, c.failure.Error)
 		}
 	}
-	if c.outcome.Error != "" {
-		return status.Error(codes.Code(c.outcome.Code), c.outcome.Message)
+	if c.failure.GetError() != "" {
+		return status.Error(codes.Code(c.failure.Code), c.failure.Message)
 	}
-	return proto.Unmarshal(c.outcome.Response, answer)
+	return proto.Unmarshal(c.response, answer)
 }
 
 // A sharedStream is one stream of calls.proto. Whoever takes a call out of unanswered finishes it.
@@ -265,7 +268,7 @@ func (s *sharedStream) run(conn *grpc.ClientConn) error {
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	stream, err := pb.NewCallsClient(conn).Share(ctx)
+	stream, err := pb.NewCallsClient(conn).Share(ctx, grpc.ForceCodecV2(newSharedCodec()))
 	if err != nil {
 		return err
 	}
@@ -275,33 +278,34 @@ func (s *sharedStream) run(conn *grpc.ClientConn) error {
 	}
 	header, _ := stream.Header()
 	sender.Go(func() { s.send(ctx, stream) })
-	for {
-		responses, err := stream.Recv()
-		if err != nil {
+	var answered []*sharedCall
+	for received := new(responses); ; {
+		if err := stream.RecvMsg(received); err != nil {
 			return err
 		}
-		if responses.Log != "" && len(header.Get(logHeader)) == 0 {
-			header = metadata.Join(header, metadata.Pairs(logHeader, responses.Log))
+		if received.rest.Log != "" && len(header[logHeader]) == 0 {
+			header = metadata.Join(header, metadata.Pairs(logHeader, received.rest.Log))
 		}
-		for _, advice := range responses.Anchors {
+		for _, advice := range received.rest.Anchors {
 			s.cluster.anchors.learn(advice)
 		}
-		for _, call := range s.match(responses.Outcomes) {
+		answered = s.match(received.outcomes, answered[:0])
+		for _, call := range answered {
 			call.header = header
 			call.done <- struct{}{}
 		}
 	}
 }
 
-// match gives each outcome to its call, and returns those calls.
-func (s *sharedStream) match(outcomes []*pb.Outcome) []*sharedCall {
-	calls := make([]*sharedCall, 0, len(outcomes))
+// match gives each outcome to its call, and appends those calls.
+func (s *sharedStream) match(outcomes []outcome, calls []*sharedCall) []*sharedCall {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, outcome := range outcomes {
-		if call := s.unanswered[outcome.Id]; call != nil {
-			delete(s.unanswered, outcome.Id)
-			call.outcome, calls = outcome, append(calls, call)
+		if call := s.unanswered[outcome.id]; call != nil {
+			delete(s.unanswered, outcome.id)
+			call.response, call.failure = append(call.response, outcome.response...), outcome.failure
+			calls = append(calls, call)
 		}
 	}
 	return calls
@@ -315,6 +319,9 @@ func (s *sharedStream) send(ctx context.Context, stream pb.Calls_ShareClient) {
 			return
 		case <-s.hasQueued:
 		}
+		// Go runs a goroutine that has just been woken before all others, so without this each
+		// message would have one call, even while thousands of callers are ready to add theirs.
+		runtime.Gosched()
 		for calls := s.takeQueued(); len(calls) > 0; calls = s.takeQueued() {
 			if stream.Send(&pb.Requests{Calls: calls, Log: s.cluster.logName()}) != nil {
 				s.noteUnsent(calls)
