@@ -18,6 +18,8 @@ class Attributes(TypedDict, total=False):
 
 def known(attributes: Attributes) -> dict[str, object]:
     """The fields for a request, without the extended attributes that are to be removed."""
+    if not attributes:
+        return {}
     if unknown := attributes.keys() - Attributes.__annotations__.keys():
         raise TypeError(f"unexpected keyword argument {unknown.pop()!r}")
     given = attributes.get("xattrs") or {}

@@ -21,7 +21,7 @@ def snapshot(value: Any) -> Any:
         return bytes(value)
     if isinstance(value, (Message, Txn)):
         return copy.deepcopy(value)
-    if isinstance(value, Mapping):
+    if isinstance(value, (dict, Mapping)):
         return {name: snapshot(it) for name, it in value.items()}
     return [snapshot(it) for it in value] if isinstance(value, Iterable) else value
 
@@ -33,6 +33,6 @@ def with_snapshots(
 
     @functools.wraps(operation)
     def method(self: Any, /, *args: Arguments.args, **options: Arguments.kwargs) -> Result:
-        return operation(self, *map(snapshot, args), **snapshot(options))
+        return operation(self, *map(snapshot, args), **(options and snapshot(options)))
 
     return method

@@ -10,12 +10,14 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from . import errors
+from ._bulk_reads import Planned, noted
 from ._gateways import PASSING
 from ._operations import Operations
 from ._snapshots import snapshot
 from ._waiting import CALLS_IN_FLIGHT
 
-Planned = tuple[Callable[..., Any], tuple[Any, ...], dict[str, Any]]
+# Makes what calls it can, fills in their answers, and returns the indexes of the others.
+Shortcut = Callable[[list[Planned], list[Any]], list[int]]
 
 
 class Batch:
@@ -25,8 +27,8 @@ class Batch:
     or fail one by one, and may take effect in any order.
     """
 
-    def __init__(self, operations: Operations):
-        self._operations = operations
+    def __init__(self, operations: Operations, shortcut: Shortcut):
+        self._operations, self._shortcut = operations, shortcut
         self._planned: list[Planned] = []
         # When a call of the present run last had an answer.
         self._answered_at = -math.inf
@@ -55,14 +57,18 @@ class Batch:
         """
         planned, self._planned, self._answered_at = self._planned, [], -math.inf
         answers: list[Any] = [None] * len(planned)
-        calls, self._interleaved_at = deque(enumerate(planned)), math.inf
+        calls = deque((index, planned[index]) for index in self._shortcut(planned, answers))
+        self._interleaved_at = math.inf
+        if len(calls) < len(planned):
+            self._answered_at = time.monotonic()
 
         async def make_all() -> None:
-            workers = range(min(len(planned), CALLS_IN_FLIGHT))
+            workers = range(min(len(calls), CALLS_IN_FLIGHT))
             await asyncio.gather(*(self._make(calls, answers) for _ in workers))
 
-        _run_in_new_loop(make_all)
-        cause = next((it for it in answers if isinstance(it, PASSING)), None)
+        if calls:
+            _run_in_new_loop(make_all)
+        cause = next((it for it in answers if isinstance(it, PASSING)), None) if calls else None
         for index, _ in calls:
             answers[index] = errors.Unavailable(f"not sent, after: {cause}")
         if not return_errors and (failed := [it for it in answers if isinstance(it, Exception)]):
@@ -76,8 +82,7 @@ class Batch:
             try:
                 answers[index] = await operation(self._operations, *args, **options)
             except Exception as error:  # noqa: BLE001 - the other calls' answers must not be lost.
-                error.add_note(f"in call {index} of the batch: {operation.__name__}")
-                answers[index] = error
+                answers[index] = noted(error, index, operation)
             now = time.monotonic()
             if not isinstance(answers[index], PASSING):
                 self._answered_at = now

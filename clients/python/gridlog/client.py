@@ -7,6 +7,7 @@ from typing import Any, Self
 
 from google.protobuf.message import Message
 
+from ._bulk_reads import read_in_bulk
 from ._failover import Gateways
 from ._leased import LeasedByProcess
 from ._operations import Operations, require_finished
@@ -130,7 +131,10 @@ class Client:
 
     def batch(self) -> Batch:
         """Collects calls, to make them all at once."""
-        return Batch(Operations(self._read_in_loop, self._write_in_loop, self._leased))
+        return Batch(
+            Operations(self._read_in_loop, self._write_in_loop, self._leased),
+            lambda planned, answers: read_in_bulk(self._gateways, self.timeout, planned, answers),
+        )
 
     def watch(self, path: str, *, after: int | None = None) -> Watch:
         """Follows the changes at or below `path`, after a position or else from now."""

@@ -1,6 +1,7 @@
 """Batches, asyncio and threads, whose calls share a stream."""
 
 import asyncio
+import itertools
 import os
 import signal
 
@@ -51,6 +52,36 @@ def test_a_batch_gives_each_call_its_own_answer_or_error(files):
     asyncio.run(as_in_a_notebook())
     pytest.raises(errors.NotFound, files.stat, "/acme/new")
     assert batch.run() == []
+
+
+def test_a_batch_of_reads_gives_each_its_own_answer_or_error(files):
+    create_and_stat(files, "f", 1)
+    batch = files.batch()
+    for path in ["/acme/f0", "/acme/absent", "/rival", 7, "/acme/" + "too large/" * 4000]:
+        batch.stat(path)
+    batch.list_page("/acme")
+    kinds = [pb.Attributes, errors.NotFound, errors.Denied, errors.Invalid, errors.Invalid]
+    answers = batch.run(return_errors=True)
+    assert [type(it) for it in answers] == [*kinds, pb.ListResponse]
+    assert answers[1].__notes__ == ["in call 1 of the batch: stat"]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+def test_a_batch_of_reads_outlasts_its_gateway(cluster, files, monkeypatch, fault):
+    create_and_stat(files, "f", 100)
+    batch, gateway, concluded = files.batch(), files._gateways.current(), itertools.count()
+    process, conclude = cluster.gateways[cluster.addresses.index(gateway.address)], gateway.conclude
+
+    def conclude_until_the_fault(*arguments):
+        if next(concluded) == 2000:
+            process.send_signal(fault)
+        return conclude(*arguments)
+
+    monkeypatch.setattr(gateway, "conclude", conclude_until_the_fault)
+    for number in range(10_000):
+        batch.stat(f"/acme/f{number % 100}")
+    assert [it.size for it in batch.run()] == [number % 100 for number in range(10_000)]
+    assert next(concluded) > 2000
 
 
 def test_a_batch_for_gateways_that_are_down_does_not_wait_for_every_call(cluster, files):

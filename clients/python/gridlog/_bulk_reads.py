@@ -1,0 +1,98 @@
+"""The first attempts of a batch of reads, without asyncio, whose tasks and futures are half of a call's cost.
+
+It retries nothing. At the first sign of trouble it leaves the rest to the batch's usual way.
+"""
+
+import time
+import types
+from collections import deque
+from collections.abc import Callable, Generator
+from queue import SimpleQueue
+from typing import Any
+
+from google.protobuf.message import Message
+
+from . import errors
+from ._failover import Gateways
+from ._gateways import FIRST_PATIENCE, PASSING
+from ._leased import LeasedByProcess
+from ._operations import Operations
+from ._shared import SharedCall
+from ._waiting import CALLS_IN_FLIGHT
+
+Planned = tuple[Callable[..., Any], tuple[Any, ...], dict[str, Any]]
+
+# Each of these makes one read, and nothing else.
+READS = {Operations.stat, Operations.quota, Operations.list_page, Operations.scan_page}
+# Calls join the stream in groups of at least this many, so that the gateway works while others are built.
+GROUP = CALLS_IN_FLIGHT // 4
+
+
+@types.coroutine
+def _suspend(method: str, request: Message) -> Generator[tuple[str, Message], Any, Any]:
+    """Hands the request to whoever runs the operation, who sends the answer back in."""
+    return (yield method, request)
+
+
+SUSPENDING = Operations(_suspend, _suspend, LeasedByProcess())
+
+
+def read_in_bulk(
+    gateways: Gateways, timeout: float, planned: list[Planned], answers: list[Any]
+) -> list[int]:
+    """Fills in `answers`, and returns the indexes of the calls that it has left."""
+    unsent, gateway = deque(range(len(planned))), gateways.current()
+    patience = min(timeout, FIRST_PATIENCE)
+    if not planned or not all(it[0] in READS for it in planned):
+        return list(unsent)
+    try:
+        link = gateway.check(time.monotonic() + patience)
+        stream = gateway.stream_on(link)
+    except (errors.Error, RuntimeError):
+        return list(unsent)
+    finished: SimpleQueue[list[SharedCall]] = SimpleQueue()
+    wake, in_flight, failed = finished.put, 0, []
+
+    def begin() -> list[SharedCall]:
+        calls, deadline = [], time.monotonic() + patience
+        for _ in range(min(GROUP, len(unsent))):
+            operation, args, options = planned[index := unsent.popleft()]
+            try:
+                method, request = (running := operation(SUSPENDING, *args, **options)).send(None)
+            except Exception as error:  # noqa: BLE001 - the other calls' answers must not be lost.
+                answers[index] = noted(error, index, operation)
+            else:
+                encoded = request.SerializeToString()
+                calls.append(SharedCall(method, encoded, deadline, wake, (index, running)))
+        return calls
+
+    def end(call: SharedCall) -> None:
+        index, running = call.waiter
+        try:
+            running.send(gateway.conclude(link, stream, call))
+        except StopIteration as result:
+            answers[index] = result.value
+        except PASSING:
+            failed.append(index)
+        except Exception as error:  # noqa: BLE001 - as above.
+            answers[index] = noted(error, index, planned[index][0])
+
+    while True:
+        has_room = in_flight + GROUP <= CALLS_IN_FLIGHT
+        if unsent and has_room and not failed and gateway.checked_link() is link:
+            stream.add(calls := begin())
+            in_flight += len(calls)
+        elif in_flight:
+            for call in (calls := finished.get()):
+                if call.may_have_run:
+                    end(call)
+                else:
+                    failed.append(call.waiter[0])
+            in_flight -= len(calls)
+        else:
+            return [*unsent, *failed]
+
+
+def noted(error: Exception, index: int, operation: Callable[..., Any]) -> Exception:
+    error.add_note(f"in call {index} of the batch: {operation.__name__}")
+    return error
