@@ -126,3 +126,23 @@ measured. Decoding outcomes without a message for each, and encoding a request o
 
 In the same runs Python did 37, 40 and 43 thousand with tasks, and 35, 31 and 41 in batches. That is below the earlier runs, which were on another host and before calls
 [took turns](bugs/gathered-calls-never-end.md). The cost of the turns was not timed by itself. `pipe` did 220, 216 and 227 thousand.
+
+## Fuller messages, and reads without asyncio
+
+These runs shared two cores with their cluster, on a machine with a load average of about 70. So only the CPU of a call means much, and it is about twice that of a quiet machine. Versions took turns.
+
+| µs of the client's CPU for a call | `stat` | `create` |
+| --- | --- | --- |
+| Go, 4,096 goroutines | 12.1, 12.7, 14.5 | 20.0 |
+| The sender yields before it takes the queue | 11.1, 11.0, 12.8 | 17.4 |
+| And outcomes are decoded into reused memory | 8.8, 12.4, 8.7 | 16.9 |
+| Python, batches of 20,000 | 41.6, 45.9 | 72, 78 |
+| First attempts of reads bypass asyncio | 20.1, 19.1 | 67, 74 |
+
+**Go runs a goroutine that has just been woken before all others.** So the sender ran after nearly every call, and a profile of allocations showed about one message for every two calls. Yielding once also took an eighth off the gateway's CPU.
+
+**Python's profile is flat,** but futures, handles and the waking of tasks are over a quarter of it. A batch of reads now runs the operations' coroutines itself, and leaves any call that fails for a passing reason to the usual way.
+Writes keep the usual way, since a second path for numbering them is not worth its risk. `AsyncClient` is unchanged, because its callers' tasks must be woken one by one.
+
+**What stands in the way.** Go's profile is now led by cache misses: parking and waking 4,096 goroutines, whose stacks do not fit in a cache, and a map of calls. What it still allocates is the request and the answer that its caller sees.
+Only a call for many paths at once would remove those.

@@ -237,6 +237,10 @@ class Gateway:
             raise
         return link
 
+    def check_for_all(self, _deadline: float) -> Link:
+        """A check that many tasks wait for. It takes its usual time, however little the first has left."""
+        return self.check(math.inf)
+
     def leave(self, deadline: float) -> None:
         """Whatever finds a failure calls this, since the task that made the call may have gone."""
         self._among.leave(self, is_silent=time.monotonic() >= deadline)

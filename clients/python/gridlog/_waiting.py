@@ -173,6 +173,8 @@ class InLoop:
             raise
         if call.may_have_run:
             return gateway.conclude(link, stream, call)
+        if time.monotonic() >= deadline:
+            raise errors.Unavailable("there was no time left to send it")
         return await asyncio.to_thread(gateway.attempt, method, request, deadline)
 
     async def _give_up_if_frozen(self, gateway: "Gateway", deadline: float) -> None:
@@ -181,8 +183,10 @@ class InLoop:
             await self.prepare(gateway.give_up_if_frozen, deadline)
 
     async def _gather(self, gateway: "Gateway", deadline: float) -> Gathered:
-        while not (link := gateway.checked_link()):
-            await self.prepare(gateway.check, deadline)
+        link = gateway.checked_link()
+        # A check counts even if another call has failed since. Those of a dead shard fail all the time.
+        while not link or gateway.may_be_revoked(link):
+            link = await self.prepare(gateway.check_for_all, deadline)
         if gateway not in self._gathered:
             self._gathered[gateway] = link, gateway.stream_on(link), []
             self.loop.call_soon(self._send_gathered, gateway)
@@ -192,7 +196,7 @@ class InLoop:
         _, stream, calls = self._gathered.pop(gateway)
         stream.add(calls)
 
-    async def prepare(self, work: Preparation, deadline: float) -> None:
+    async def prepare(self, work: Preparation, deadline: float) -> Any:
         """Tasks that need the same work share one run of it, which has the first one's deadline."""
         running = self._preparing.get(work)
         if not running or running.done():
@@ -206,7 +210,7 @@ class InLoop:
             raise errors.Unavailable("no gateway was ready in time")
         if isinstance(failure := running.exception(), errors.Error):
             raise type(failure)(*failure.args) from failure
-        running.result()
+        return running.result()
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 import signal
+import time
 
 import pytest
 from conftest import LONG, eventually
@@ -101,6 +102,27 @@ def test_a_process_may_fork_right_after_a_batch(files):
     create_and_stat(files, "after", 100)
     for child in children:
         join(child)
+
+
+def test_a_task_goes_on_after_its_check_though_other_calls_keep_failing(cluster, monkeypatch):
+    run_check, seconds_given = Gateway._run_check, []
+
+    def check_and_then_fail(gateway, deadline):
+        seconds_given.append(deadline - time.monotonic())
+        link = run_check(gateway, deadline)
+        gateway.answering = False
+        return link
+
+    async def main():
+        async with async_client(cluster, cluster.addresses[:1]) as files:
+            files.blocking.timeout = 0.001
+            await asyncio.gather(files.stat("/acme"), return_exceptions=True)
+            files.blocking.timeout = LONG
+            await files.stat("/acme")
+
+    monkeypatch.setattr(Gateway, "_run_check", check_and_then_fail)
+    asyncio.run(main())
+    assert seconds_given[0] > 0.001, "the check that others share had only its first caller's time"
 
 
 def test_tasks_that_begin_together_take_turns(cluster, monkeypatch):
