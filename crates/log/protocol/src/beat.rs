@@ -26,16 +26,13 @@ pub struct Tempo {
     pub round: Duration,
     /// The same at a batcher or an unbatcher, where a round costs a packet for each client.
     pub round_at_edge: Duration,
-    /// The least time between a proxy's slots.
-    pub slot: Duration,
 }
 
 impl Tempo {
     pub const USUAL: Tempo = Tempo {
         least_rate: 50_000,
-        round: Duration::from_micros(500),
-        round_at_edge: Duration::from_millis(1),
-        slot: Duration::from_millis(2),
+        round: Duration::from_micros(250),
+        round_at_edge: Duration::from_micros(500),
     };
 }
 
@@ -79,11 +76,6 @@ impl Beat {
             }
             _ => 0,
         };
-    }
-
-    /// The pause that a proxy takes after asking for a slot, at least. It ends just before a round begins.
-    pub(crate) fn pause_after_slot(&self) -> Duration {
-        self.tempo.map_or(Duration::ZERO, |it| it.slot.saturating_sub(it.round / 2))
     }
 
     /// Ends the round that began `now`, and puts off the roles' `wake` until the next beat.
@@ -130,7 +122,7 @@ mod tests {
         let (mut beat, mut now, soon) =
             (Beat::default(), Time::default(), Duration::from_micros(1));
         let gaps = [100, 49_000, 50_000, 26_000, 24_000, 49_000];
-        assert_eq!(gaps.map(|it| gap_us(&mut beat, &mut now, it, soon)), [1, 1, 500, 500, 1, 1]);
+        assert_eq!(gaps.map(|it| gap_us(&mut beat, &mut now, it, soon)), [1, 1, 250, 250, 1, 1]);
     }
 
     #[test]

@@ -46,10 +46,9 @@ pub fn lay_out(scenario: &mut Scenario, servers: usize, shards: u16, rng: &mut S
     first.grid = Grid::new(vec![first.with_role(Role::Acceptor).collect()], servers / 2 + 1);
     scenario.first = Arc::new(first);
     // A few simulated clients must be enough to start it, and their pauses to stop it.
-    let round = Duration::from_micros(pick(rng, [500, 500, 4_000]));
+    let round = Duration::from_micros(pick(rng, [250, 500, 4_000]));
     let least_rate = pick(rng, [0, 50, 200]);
-    scenario.settings.tempo =
-        Some(Tempo { least_rate, round, round_at_edge: round * 2, slot: round * 4 });
+    scenario.settings.tempo = Some(Tempo { least_rate, round, round_at_edge: round * 2 });
 }
 
 impl Scenario {

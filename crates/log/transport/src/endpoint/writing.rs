@@ -25,6 +25,11 @@ impl Endpoint {
         // Those that get none of the budget go first in the next round.
         let (mut passed_over, mut cut_short) = (Vec::new(), Vec::new());
         let mut dirty = std::mem::take(&mut self.dirty);
+        // A write has several hops ahead of it, and must not wait at each for hundreds of clients' packets.
+        dirty.sort_by_key(|&key| match self.connections.get(key).map(|it| it.party) {
+            Some(Party::Node(link)) => link.class as u8,
+            _ => u8::MAX,
+        });
         for key in dirty.drain(..) {
             let unfinished = if overdue_budget == 0 { &mut passed_over } else { &mut cut_short };
             match self.write(key, &mut overdue_budget) {
