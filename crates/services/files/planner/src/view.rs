@@ -38,6 +38,8 @@ pub struct View {
     pub volumes: BTreeMap<String, Volume>,
     /// The latest requests of the busy partitions.
     pub requests: BTreeMap<PartitionId, Vec<Request>>,
+    /// The directories in which those requests add many names, and whose quotas are nearly full.
+    pub full_quotas: BTreeSet<String>,
     /// Where the entries lie in the partitions that are to be cut for room.
     pub contents: BTreeMap<PartitionId, Vec<Point>>,
 }
@@ -51,6 +53,8 @@ pub struct Shard {
     /// How many of its lanes can run at once, on the replica that has the fewest cores.
     pub cores: f32,
     pub load: f32,
+    /// How many times the replicas' estimates its loads are. See [`crate::busyness`].
+    pub slowness: f32,
     pub state_bytes: u64,
     pub limit_bytes: u64,
     /// Some of its volumes are stopped.
@@ -82,13 +86,26 @@ pub struct Request {
     /// A rename's target.
     pub target: Option<String>,
     pub is_list: bool,
+    /// One if it makes a name, and minus one if it removes one.
+    pub added_names: i8,
 }
 
 impl View {
     pub fn empty(placement: Placement) -> View {
-        let (shards, overloaded, loads, sizes, homes, volumes, requests, contents) =
+        let (shards, overloaded, loads, sizes, homes, volumes, requests, full_quotas, contents) =
             Default::default();
-        View { placement, shards, overloaded, loads, sizes, homes, volumes, requests, contents }
+        View {
+            placement,
+            shards,
+            overloaded,
+            loads,
+            sizes,
+            homes,
+            volumes,
+            requests,
+            full_quotas,
+            contents,
+        }
     }
 
     /// The part that the replicas' statistics give.
@@ -124,6 +141,7 @@ impl View {
             lanes,
             cores: f32::INFINITY,
             load: 0.0,
+            slowness: 1.0,
             state_bytes: 0,
             limit_bytes,
             is_full,
@@ -145,6 +163,21 @@ impl View {
         if replicas.iter().all(|(_, replica)| replica.backlog > LONG_BACKLOG) {
             self.overloaded.insert(id);
         }
+    }
+
+    /// Multiplies the loads on each of these shards.
+    pub fn slow_down(&mut self, slowness: &BTreeMap<ShardId, f32>) {
+        let of = |shard| slowness.get(&shard).copied().unwrap_or(1.0);
+        self.loads.iter_mut().for_each(|(&id, load)| *load *= of(self.placement.shard_of(id)));
+        for (&id, shard) in &mut self.shards {
+            (shard.load, shard.slowness) = (shard.load * of(id), of(id));
+        }
+    }
+
+    /// A partition's load as it was estimated, which follows the number of requests that it has served.
+    pub fn rate_of(&self, partition: PartitionId) -> f32 {
+        let shard = self.shards.get(&self.placement.shard_of(partition));
+        self.load_of(partition) / shard.map_or(1.0, |it| it.slowness)
     }
 
     pub fn load_of(&self, partition: PartitionId) -> f32 {
@@ -256,6 +289,11 @@ impl Request {
     pub fn of(sample: &Sample) -> Request {
         let command = decode_command(&sample.request);
         let is_list = matches!(command, Ok((Op::List { .. } | Op::ListFull { .. }, _)));
+        let added_names = match command.as_ref().map(|(op, _)| op.general()) {
+            Ok(Op::Make { .. }) => 1,
+            Ok(Op::Remove { .. }) => -1,
+            _ => 0,
+        };
         let (path, target) = match command {
             Ok((op, _)) if op.is_about_layout() => (None, None),
             Ok((Op::List { path, after, .. } | Op::ListFull { path, after, .. }, _)) => {
@@ -270,7 +308,12 @@ impl Request {
             gridlog_metadata::Path::parse(plain).is_ok_and(|it| !it.is_root())
                 && volume_path(path) != path
         };
-        Request { path: path.filter(is_usable), target: target.filter(is_usable), is_list }
+        Request {
+            path: path.filter(is_usable),
+            target: target.filter(is_usable),
+            is_list,
+            added_names,
+        }
     }
 
     pub fn path_in(&self, volume: &str) -> Option<&str> {
@@ -302,7 +345,7 @@ mod tests {
                 (NodeId(id), status)
             });
             let (membership, replicas) = (membership.clone().into(), replicas.into());
-            let view = View::of(&Statistics { membership, replicas });
+            let view = View::of(&Statistics { replicas, ..Statistics::of(membership, []) });
             assert_eq!(view.is_down(PartitionId(1)), has_diverged);
         }
     }
@@ -315,6 +358,7 @@ mod tests {
         let mut status = ReplicaStatus { serving: true, ..Default::default() };
         status.loads.lanes = 1;
         let (membership, replicas) = (membership.into(), [(NodeId(1), status)].into());
-        assert!(View::of(&Statistics { membership, replicas }).is_down(PartitionId(1)));
+        let statistics = Statistics { replicas, ..Statistics::of(membership, []) };
+        assert!(View::of(&statistics).is_down(PartitionId(1)));
     }
 }
