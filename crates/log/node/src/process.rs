@@ -7,6 +7,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Once, OnceLock, PoisonError};
+use std::thread::ScopedJoinHandle;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -18,9 +19,10 @@ use gridlog_transport::Siblings;
 use gridlog_transport::tls::TlsError;
 
 use crate::inbox::{News, Post};
+use crate::monitor::STOP_LIMIT;
 use crate::resume::ResumeFile;
 use crate::votes::VoteWriter;
-use crate::{NodeError, Options, saved_membership, start};
+use crate::{NodeError, Options, is_stop_requested, saved_membership, start};
 
 /// A member with no data that has failed is started again after this long.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -43,6 +45,9 @@ pub struct Process {
 #[derive(Default)]
 struct State {
     is_ending: bool,
+    has_ended: bool,
+    /// How many acceptors have started, less those whose votes have been set aside.
+    believed_acceptors: usize,
     has_replica: bool,
     inboxes: Vec<Option<Post>>,
     /// Those of the acceptors that have stopped serving.
@@ -73,6 +78,12 @@ impl Memory {
     }
 }
 
+enum Ending {
+    /// The member has left the cluster or this machine, and its siblings have run on.
+    Left(NodeError),
+    Served(Result<(), NodeError>),
+}
+
 /// Runs the first member on this thread. Returns once all have ended.
 pub fn run<S: StateMachine>(config: &Config, members: &[Options]) -> Result<(), NodeError> {
     let [first, others @ ..] = members else { return Ok(()) };
@@ -96,35 +107,62 @@ pub fn run<S: StateMachine>(config: &Config, members: &[Options]) -> Result<(), 
         };
         let threads: Vec<io::Result<_>> = members.iter().enumerate().skip(1).map(spawn).collect();
         let own = run(0);
-        let joined = threads.into_iter().map(|it| it?.join().expect("a panic ends the process"));
-        [own].into_iter().chain(joined).collect()
+        let join = |it: io::Result<ScopedJoinHandle<_>>| match it {
+            Ok(thread) => thread.join().expect("a panic ends the process"),
+            Err(error) => Ending::Served(Err(error.into())),
+        };
+        [own].into_iter().chain(threads.into_iter().map(join)).collect()
     });
+    process.state().has_ended = true;
     process.state().memories.clear();
     if process.pinning.is_completed() {
         crate::pinning::release();
     }
-    let weight = |outcome: &Result<(), NodeError>| match outcome {
-        // The process counts as removed only if all its members have been.
-        Err(NodeError::Removed(_)) => 0,
-        Ok(()) => 1,
-        Err(NodeError::Reverted(_)) => 2,
+    let weight = |ending: &Ending| match ending {
+        // The process counts as removed or moved only if all its members have been.
+        Ending::Left(NodeError::Removed(_)) => 0,
+        Ending::Left(_) => 1,
+        Ending::Served(Ok(())) => 2,
+        Ending::Served(Err(NodeError::Reverted(_))) => 3,
         // Such as a failure to set the votes aside, after which the process must not start again at once.
-        Err(_) => 3,
+        Ending::Served(Err(_)) => 4,
     };
-    outcomes.into_iter().max_by_key(weight).expect("there is a member")
+    match outcomes.into_iter().max_by_key(weight).expect("there is a member") {
+        Ending::Left(error) => Err(error),
+        Ending::Served(outcome) => outcome,
+    }
 }
 
 impl Process {
     /// Has every member hand over its work and end.
-    pub fn end(&self) {
+    pub fn end(self: &Arc<Self>) {
         let mut state = self.state();
-        state.is_ending = true;
+        if !std::mem::replace(&mut state.is_ending, true) && self.member_count() > 1 {
+            let process = self.clone();
+            _ = thread::Builder::new().name("ending".into()).spawn(move || process.exit_if_stuck());
+        }
         state.inboxes.iter().flatten().for_each(|post| post.send(News::Stop));
         self.on_ending.notify_all();
     }
 
+    /// One member that hangs, as on its disk, must not keep the others from being started again.
+    fn exit_if_stuck(&self) {
+        loop {
+            thread::sleep(STOP_LIMIT);
+            let state = self.state();
+            // After a signal, the thread that has taken it sees to this.
+            if state.has_ended || is_stop_requested() {
+                return;
+            }
+            if self.check_not_reverted().is_ok() || state.believed_acceptors == 0 {
+                tracing::error!("a member has not ended in time; exiting without it");
+                std::process::exit(1);
+            }
+        }
+    }
+
     /// A peer has heard more from one of the members than that one remembers sending.
-    pub fn on_revert(&self, peer: &str) {
+    pub fn on_revert(self: &Arc<Self>, peer: &str) {
         self.known_later_by.get_or_init(|| peer.into());
         self.end();
     }
@@ -147,6 +185,7 @@ impl Process {
         let memories = std::mem::take(&mut state.memories);
         drop(state);
         let outcomes = Vec::from_iter(memories.into_iter().map(Memory::set_aside));
+        self.state().believed_acceptors -= outcomes.iter().flatten().count();
         outcomes.into_iter().collect::<Result<(), _>>().and(Err(reverted))
     }
 
@@ -175,6 +214,8 @@ impl Seat {
         {
             return Err(refusal("a replica bounds its memory by the size of its whole process"));
         }
+        self.process.state().believed_acceptors +=
+            usize::from(member.roles.contains(&Role::Acceptor));
         Ok(())
     }
 
@@ -204,7 +245,7 @@ impl Seat {
 
     /// Runs a member until it has left the cluster or this machine, or the process ends. One that has no data
     /// never ends its siblings that have, since they take long to start again.
-    fn run<S: StateMachine>(&self, config: &Config, members: &[Options]) -> Result<(), NodeError> {
+    fn run<S: StateMachine>(&self, config: &Config, members: &[Options]) -> Ending {
         let options = &members[self.index];
         let _span =
             self.is_shared().then(|| tracing::info_span!("member", name = options.name).entered());
@@ -219,15 +260,17 @@ impl Seat {
             let before = self.is_shared().then(|| known(options)).flatten();
             let error = match start::start::<S>(config, options, self).and_then(|it| it.run()) {
                 Err(error) if self.is_shared() => error,
-                outcome => return outcome,
+                outcome => return Ending::Served(outcome),
             };
             tracing::error!("{error}");
             let host = before.as_ref().map(Member::host);
             match &error {
                 NodeError::Removed(_) | NodeError::Tls(TlsError::Revoked(_)) => {
-                    return Err(NodeError::Removed(options.name.clone()));
+                    return Ending::Left(NodeError::Removed(options.name.clone()));
                 }
-                NodeError::Moved(to) if split_address(to).map(|it| it.0) != host => return Ok(()),
+                NodeError::Moved(to) if split_address(to).map(|it| it.0) != host => {
+                    return Ending::Left(error);
+                }
                 _ => {}
             }
             let is_expendable = !error.concerns_the_process()
@@ -235,12 +278,12 @@ impl Seat {
                 && members.iter().filter_map(known).any(|it| has_data(&it));
             if !is_expendable {
                 self.process.end();
-                return Err(error);
+                return Ending::Served(Err(error));
             }
             let (state, on_ending) = (self.process.state(), &self.process.on_ending);
             let waited = on_ending.wait_timeout_while(state, RETRY_DELAY, |it| !it.is_ending);
             if waited.is_ok_and(|(state, _)| state.is_ending) {
-                return Ok(());
+                return Ending::Served(Ok(()));
             }
         }
     }

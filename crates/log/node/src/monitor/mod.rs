@@ -25,8 +25,8 @@ use crate::inbox::Post;
 use crate::process::Process;
 
 const RENEWAL_POLL: Duration = Duration::from_secs(1);
-/// What a stop may take beyond draining, for closing files.
-const CLOSING_LIMIT: Duration = Duration::from_secs(2);
+/// What a stop may take, for draining and then for closing files.
+pub const STOP_LIMIT: Duration = DRAIN_LIMIT.saturating_add(Duration::from_secs(2));
 
 static IS_STOP_REQUESTED: AtomicBool = AtomicBool::new(false);
 
@@ -85,14 +85,14 @@ pub fn spawn(
 }
 
 /// Exiting at any moment is safe, so a slow stop or a second signal simply ends the process.
-async fn stop_on_signal([mut terminate, mut interrupt]: [Signal; 2], process: &Process) {
+async fn stop_on_signal([mut terminate, mut interrupt]: [Signal; 2], process: &Arc<Process>) {
     let mut next_signal = async || {
         tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
     };
     next_signal().await;
     IS_STOP_REQUESTED.store(true, Ordering::SeqCst);
     process.end();
-    _ = tokio::time::timeout(DRAIN_LIMIT + CLOSING_LIMIT, next_signal()).await;
+    _ = tokio::time::timeout(STOP_LIMIT, next_signal()).await;
     tracing::warn!("stopping at once");
     std::process::exit(0);
 }
