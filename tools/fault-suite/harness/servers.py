@@ -77,4 +77,6 @@ class Servers(Hosts):
         need(ptrace(PTRACE_INTERRUPT, thread, None, None) == 0, "cannot stop the thread")
         os.waitpid(thread, ANY_THREAD)
         yield
-        need(ptrace(PTRACE_DETACH, thread, None, None) == 0, "cannot let the thread go")
+        # A thread whose process has exited cannot be let go, and must be reaped.
+        if ptrace(PTRACE_DETACH, thread, None, None) != 0:
+            os.waitpid(thread, ANY_THREAD)
