@@ -8,6 +8,7 @@
 #   GRIDLOG  the program, which may be an older build
 #   LAYOUT   flags for `gridlog up`
 #   BENCH    more flags for `gridlog bench`
+#   CORES    the cores for the load, as in 15-31, to keep it off those of pinned lanes
 #   TRIAL    the seconds of each trial in a search (default 5)
 #   REPORTS  a folder in which to keep the plots and JSON of each result
 # shellcheck disable=SC2086
@@ -37,7 +38,7 @@ start_for() {
 
 # A wrong answer or differing replicas end the script.
 bench() {
-  "$gridlog" bench --workload "$@" ${BENCH:-} --report "$scratch/last" &>"$scratch/bench.log" ||
+  ${CORES:+taskset -c $CORES} "$gridlog" bench --workload "$@" ${BENCH:-} --report "$scratch/last" &>"$scratch/bench.log" ||
     { tail -n 8 "$scratch/bench.log"; exit 1; }
 }
 trial() { bench "$1" --rate "$2" --seconds "$3" "${@:4}"; }
