@@ -31,6 +31,20 @@ would otherwise seem to have drawn level just before each. No message changed. T
 
 **An operator's audit** took one partition at a time, on the thread that also writes checkpoints. It now takes one for each core, while full copies of their clones would fit.
 
+## What it gained
+
+A replica of 12 million files was wiped and rebuilt three times, with no load, with its folder in memory, on five cores of a machine that was compiling. The programs had no link-time optimization.
+
+| | The copy, MB/s | From its end until loaded, s |
+| --- | --- | --- |
+| `fc5e80c7` | 375, 356, 71 | 2.8, 2.6, 2.6 |
+| With all of the above | 609, 437, 444 | 0.4, 0.9, 0.7 |
+
+The first column is the window's gain, and the second that of parsing early. A relay was meant to add 50 ms, but the nodes seem to have used it only in the old program's third run, so **the gain on a long link has not been measured.**
+In the scripts, the window passes 64 chunks where round trips are the limit, and stays at 16 on a thin link.
+
+Restarts on that machine varied from 3 to 21 s whatever the program, so the further cores have no figure. In the simulator's `--service --catching-up`, the same 37 of 40 seeds passed before and after, and the other three had the same figures.
+
 ## Not done
 
 - `large-shard-restarts-slowly` stays open, since [no design keeps 2 s for every size](bugs/large-shard-restarts-slowly.md).
