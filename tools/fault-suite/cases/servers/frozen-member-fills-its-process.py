@@ -14,6 +14,8 @@ from harness.servers import Servers
 
 # A replica with a limit of 128 MiB, and 128 MiB for each of its two siblings.
 BOUND_MIB = 256 + 2 * 128
+# The queues of the two siblings may take 38 MiB each, and the replica then catches up.
+GROWTH_MIB = 96
 LOAD = """[namespace]
 files = 20000
 volumes = 64
@@ -42,9 +44,9 @@ def scenario():
                 time.sleep(8)
         after = need(peak_mib(cluster.pid(host)), "the server died")
         is_back = within(60, cluster.is_whole)
-        return after > BOUND_MIB or not is_back, (
-            f"the process went from {before} to {after} MiB (bound {BOUND_MIB}), and its members "
-            f"{'came back' if is_back else 'did not come back'}"
+        return after > min(BOUND_MIB, before + GROWTH_MIB) or not is_back, (
+            f"the process went from {before} to {after} MiB (bound {BOUND_MIB}, or {GROWTH_MIB} more), and its "
+            f"members {'came back' if is_back else 'did not come back'}"
         )
 
 
