@@ -29,3 +29,73 @@ which would have let a vote leave before the resume record of the same round was
 and the replica restarting. Such a member is now started again within the process.
 
 **The beat** is `Beat::end_round`, which `Host::poll` calls, so the simulator runs it too. It counts clients' requests, and the batches and reads that carry them. Lateness counts from the beat's deadline.
+
+A second independent review found no loss, and two outages. A member that hung kept its process from ending after a revert or a failure, so nothing restarted the others. And a process
+whose members had all moved exited with 0. A shared process now exits 4 s after it begins to end, though never before reverted votes are set aside (`stuck-member-keeps-its-server-down`).
+
+## What each part gains by itself
+
+All figures are from 32 AMD EPYC cores that also ran the load, with one volume, TLS, the planner and eight generator threads. They come from builds with switches and tracing, which were not kept.
+No answer was wrong. **The trials are short, and their hosts differed more than most changes did.** Two whole runs, in which the host withheld 2 to 7 cores, were of no use, and a third lost about one.
+
+One cluster of 20 million files took 1.4 million a second while the parts were switched off in turn, for 2 s each and three times over. It had the cheaper lanes and store of this release, slowed checkpoints, and the zone's own proxy.
+
+| | Cores: lanes | Batchers | Other loops | Mean latency in the three turns, ms |
+| --- | --- | --- | --- | --- |
+| All of it | 7.4 | 2.8 | 2.7 | 5.5, 8.3, 8.3 |
+| No beat | 8.0 | 3.5 | 3.1 | 5.6, 8.1, 46 |
+| No links by value | 7.5 | 3.6 | 3.7 | 7.1, 9.7, 7.5 |
+| No pinning | 8.1 | 2.8 | 2.8 | 6.2, 8.3, 6.2 |
+| No own proxy, **as it ships** | 7.4 | 3.0 | 3.1 | 5.8, 8.4, 5.8 |
+| Then restarted as separate processes, pinned | 7.4 | 4.0 | 3.9 | 7.3, 7.8, 7.3 |
+| The same with the beat | 7.2 | 3.7 | 3.8 | 7.3, 7.6, 7.1 |
+
+So links by value save 1.9 cores, the beat 1.7, and pinning 0.8 while the lanes are half busy. The latencies here mostly show the disk's stalls, which are described below.
+
+**The beat is only for shared processes.** In the layout of 0.3.0 at 1.1 million, with 8 million files, the first beat saved 1 core of 18. But it took the median write from 8.5 to 10.8 ms, and the p99 from 17 to 20, twice over.
+The shorter beat saved separate processes 0.6 cores, and that was not tried in the layout of 0.3.0.
+
+**The zone's own proxy** saved 0.6 cores. It chose only among the active proxies, so in theory no more servers could hold up the log. But no run with a stalling server showed that, so it was taken back. It is in `f9ca8c99`.
+
+**The prototype's beat was too slow.** At 1.3 million, 0.25 and 0.5 ms in place of 0.5 and 1 took the p99 from 18.8 to 16.7 ms, for 1.6 cores. At 1.6 million it took it from 25 to 21. No beat at all gave 18.5 at 1.3 million.
+A floor of 2 ms between a proxy's slots only repeated the pause for bytes, and was deleted.
+
+**The other rules for pauses** were each turned off, in single trials on noisy hosts. The pause for CPU seemed to cost 1 to 3 ms of the median, so it is off while a node beats. Those for round trips, bytes and fan-out
+made no difference that could be seen on one machine. They are for real networks and large clusters, which were not measured, so none was deleted. Corking gained nothing on a beat, and is off there.
+Writing to links before clients showed no gain beyond the noise, and is kept because it costs nothing.
+
+## What slow requests wait for
+
+Each slot was traced through every stage, with 8 million files and five lanes a server. These are the median and the p99, in ms.
+
+| | 1.4 million, unpinned | Pinned | 1.6 million, pinned, with the shorter beat and cheaper lanes |
+| --- | --- | --- | --- |
+| Batcher to proxy | 0.6, 3.3 | 0.6, 1.9 | 0.4, 1.8 |
+| The proxy's pause | 0.7, 4.0 | 0.7, 2.3 | 0.8, 2.6 |
+| To the leader's grant | 0.6, 2.7 | 0.5, 1.8 | 0.5, 2.2 |
+| To a quorum of synced votes | 4.0, 12.8 | 2.9, 9.9 | 2.9, 5.5 |
+| Waiting for a round | 2.0, 21 | 0.6, 3.0 | 0.5, 2.4 |
+| The round | 8.7, 30 | 2.2, 6.8 | 1.7, 4.6 |
+| A write, at its client | 19, 53 | 12, 27 | 10.3, 20.9 |
+
+1. **The collapse was in the lanes, and pinning ends it.** Unpinned, 8 to 10 threads waited for a core while 7 cores were idle, and rounds took 30 ms with the lanes 58% busy. Rounds end in order, so a lane that shares a core holds up all.
+   Why the kernel stacks them was not found. A deeper pipeline, a lower priority for the lanes, spinning lanes, and idle-class threads that keep the cores awake all gained nothing or did harm.
+   So did pinning the batchers, confining each server to eight cores, and letting other threads onto the lanes' cores. Six lanes a server left too few cores for the rest, and four were full at 1.5 million.
+2. **With pinning, the p99 of writes is about twice their median.** A rename between partitions passes through the log twice, and such renames are probably most of the slowest 1% (not traced one by one). So the limit of 20 ms needs a median near 10.
+3. **In longer trials the disk decides.** With 20 million files at 1.5 million a second, the mean latency was 7 ms in most seconds. But for 5 to 10 s at a time votes took over 20 ms, and both trials of 20 s missed the limit, with a p99 of 45 and 56 ms.
+   The three servers share one virtual disk, and wrote 470 MB/s to it, or 780 with checkpoints running. The stalls were worse during checkpoints, but also came with those nearly stopped.
+   Longer strides for checkpoints, and fewer syncs of the journal, did not help. A later trial of separate processes wrote as much and had no stalls. It may have met a calmer disk, and that was not resolved.
+
+## Where it stands
+
+In trials of 3 s, 1.3 million held every time on a quiet host, 1.5 million held once, and 1.6 million missed by 1 ms. The layout of 0.3.0 held 1.1 million on one host, and missed it on another.
+The servers take about 10.5 µs an operation, where that layout took 16.2. That includes this release's cheaper lanes and store. No rate was held for ten minutes here.
+
+At 1.5 million the servers use 16 cores and the generator 4.3, so 32 cores that are 75% busy would carry 1.8 million. **The aim of 3.9 million is missed, and so is twice the old rate.** What stands in the way, in order:
+
+- The shared disk, to which six members write the whole log. A replica that replayed its sibling's votes would need no journal, which would halve that.
+- Two trips through the log for a rename, each with two syncs.
+- Copies. `memmove` is an eighth to a quarter of each event loop, and a payload goes to each other server twice, for its acceptor and for its replica.
+- The table of duplicate answers, which takes 0.2 cores.
+
+The service lost when a server dies at 60% of the rate was not measured.
