@@ -36,7 +36,7 @@ whose members had all moved exited with 0. A shared process now exits 4 s after 
 ## What each part gains by itself
 
 All figures are from 32 AMD EPYC cores that also ran the load, with one volume, TLS, the planner and eight generator threads. They come from builds with switches and tracing, which were not kept.
-No answer was wrong. **The trials are short, and their hosts differed more than most changes did.** Two whole runs, in which the host withheld 2 to 7 cores, were of no use, and a third lost about one.
+No answer was wrong. **The trials are short, and their hosts differed more than most changes did.** Two whole runs, in which the host withheld 2 to 7 cores, were of little use, and a third lost about one.
 
 One cluster of 20 million files took 1.4 million a second while the parts were switched off in turn, for 2 s each and three times over. It had the cheaper lanes and store of this release, slowed checkpoints, and the zone's own proxy.
 
@@ -88,8 +88,8 @@ Each slot was traced through every stage, with 8 million files and five lanes a 
 
 ## Where it stands
 
-In trials of 3 s, 1.3 million held every time on a quiet host, 1.5 million held once, and 1.6 million missed by 1 ms. The layout of 0.3.0 held 1.1 million on one host, and missed it on another.
-The servers take about 10.5 µs an operation, where that layout took 16.2. That includes this release's cheaper lanes and store. No rate was held for ten minutes here.
+In trials of 3 s, 1.3 million held every time on a quiet host, 1.5 million held once, with the own proxy, and 1.6 million missed by 1 ms. The layout of 0.3.0 held 1.1 million on one host, and missed it on another.
+The servers take about 11 µs an operation, where that layout took 16.2. That includes this release's cheaper lanes and store. No rate was held for ten minutes here.
 
 At 1.5 million the servers use 16 cores and the generator 4.3, so 32 cores that are 75% busy would carry 1.8 million. **The aim of 3.9 million is missed, and so is twice the old rate.** What stands in the way, in order:
 
