@@ -58,7 +58,9 @@ fn path_for(prefix: &str, volume: &str) -> String {
     path.extend_from_slice(prefix.as_bytes());
     path.extend([10_000, 1000, 100, 10, 1].map(|place| b'0' + (home / place % 10) as u8));
     path.push(b'-');
-    path.extend((0..32).map(|place| b'a' + (hash >> (4 * place) & 15) as u8));
+    path.extend(
+        hash.to_le_bytes().map(|byte| [b'a' + (byte & 15), b'a' + (byte >> 4)]).as_flattened(),
+    );
     String::from_utf8(path).expect("it is ASCII")
 }
 

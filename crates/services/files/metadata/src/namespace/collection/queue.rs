@@ -92,7 +92,7 @@ impl Namespace {
 
     #[inline(never)]
     fn collect_file(&mut self, at: Moment, path: Path<'_>, old: &Record, new: Option<&Record>) {
-        let is_overwrite = self.keeps_overwrites(path.as_str()) && overwrites(Some(old), new);
+        let is_overwrite = overwrites(Some(old), new) && self.keeps_overwrites(path.as_str());
         let has_gone = old.kind == Kind::File && new.is_none_or(|new| new.id != old.id);
         if (is_overwrite || has_gone)
             && let Some(queue) = self.queue_for(volume_of(path.as_str()))
@@ -122,8 +122,15 @@ impl Namespace {
         files: &[Record],
         is_overwrite: bool,
     ) {
-        let row =
-            |file: &Record| (RowName::of([at.commit.0, file.id]).0, row_of(at, file, is_overwrite));
+        let name_of = |file: &Record| RowName::of([at.commit.0, file.id]);
+        if let [file] = files {
+            return self.store.add_file(
+                queue,
+                name_of(file).as_str(),
+                &row_of(at, file, is_overwrite),
+            );
+        }
+        let row = |file: &Record| (name_of(file).0, row_of(at, file, is_overwrite));
         let mut rows = Vec::from_iter(files.iter().map(row));
         // After an uneven restore, two files may have one ID.
         rows.dedup_by_key(|(name, _)| *name);

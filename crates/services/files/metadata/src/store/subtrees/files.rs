@@ -25,6 +25,15 @@ impl Store {
         leaves
     }
 
+    /// Adds a file, unless its name is taken. No [`DirectoryId`] becomes stale.
+    pub fn add_file(&mut self, directory: DirectoryId, name: &str, record: &Record) {
+        let place = self.place(directory, name);
+        if place.occupant.is_none() {
+            let (before, after) = self.set_uncharged(&place, Some(record));
+            self.charge(directory, DirectoryId::ROOT, before, after);
+        }
+    }
+
     /// Adds files without leases. Their names must rise, and be free.
     pub fn add_files(&mut self, directory: DirectoryId, files: &[(impl AsRef<[u8]>, Record)]) {
         let (mut packed, mut ends, mut weight) = (Vec::new(), vec![0], Usage::ZERO);
@@ -39,10 +48,7 @@ impl Store {
         for &(name, value) in &entries {
             self.summary.add(Summary::of_entry(parent.id().0, name, Packed(value)));
         }
-        match *entries {
-            [(name, value)] => parent.entries.put(name, value),
-            _ => parent.entries.insert_sorted(&entries, &mut PageBuilder::default()),
-        }
+        parent.entries.insert_sorted(&entries, &mut PageBuilder::default());
         drop(parent);
         self.charge(directory, DirectoryId::ROOT, Usage::ZERO, weight);
     }
