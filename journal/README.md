@@ -42,6 +42,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Healing across three zones](healing.md): the design, the model checker, the simulator and lost service
 - [What the log records about a replica](replica-flags.md) that has diverged, or has yet to start
 - [Why a grid on three plain hosts does not shrink by default](shrinking-by-default.md)
+- [Coming back sooner](coming-back-sooner.md): loads on all cores, a copy's window, and when a returning replica serves
 - [A zone that returns under load](returning-under-load.md): where a large replica's time goes, busy partitions, and copying votes
 - [Rehearsing three zones between machines](three-zones-rehearsal.md)
 - [Proving it at scale](proving-it-at-scale.md)
@@ -88,7 +89,8 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The change feed](change-feed.md), [backups](backups.md) and [the gateway](gateway.md)
 - [Streams](streams.md): the plain log
 - [Fast clients](shared-streams.md) in Go, Python and `pipe`, and [a thousand watchers](many-watchers.md)
-- [Narrow keys, a host's share, and an archive](archive.md), with what remains to be built
+- [Narrow keys, a host's share, and an archive](archive.md)
+- [One volume's past: a listing, a rollback, and a floor](rollback.md)
 - [A restore on more than one core](a-parallel-restore.md)
 - [One format number](one-format-number.md), and upgrading a cluster in place
 - [Format 5](format-5.md), and testing it against the real release before it
@@ -124,6 +126,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Cheaper checks of memory](cheaper-checks-of-memory.md): a check for each entry, and quicker audits and checkpoints
 - [Cheaper transactions](cheaper-transactions.md): short votes, the lock table, early votes, and what still costs
 - [Fewer packets and wake-ups](fewer-packets.md): corking, pauses that follow the load, what limits production settings, and naps that gained nothing
+- [What a lane spends beside the store](lane-cost.md): sessions, a filter of locks, renames between partitions, and the flags of a build
 - [What sets the peak on one machine](what-sets-the-peak.md): switches flipped within one run, a checkpoint in one pass, and frontends that are processes
 
 **Checks, and what they found**

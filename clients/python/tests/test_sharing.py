@@ -1,8 +1,10 @@
 """Batches, asyncio and threads, whose calls share a stream."""
 
 import asyncio
+import itertools
 import os
 import signal
+import time
 
 import pytest
 from conftest import LONG, eventually
@@ -53,6 +55,36 @@ def test_a_batch_gives_each_call_its_own_answer_or_error(files):
     assert batch.run() == []
 
 
+def test_a_batch_of_reads_gives_each_its_own_answer_or_error(files):
+    create_and_stat(files, "f", 1)
+    batch = files.batch()
+    for path in ["/acme/f0", "/acme/absent", "/rival", 7, "/acme/" + "too large/" * 4000]:
+        batch.stat(path)
+    batch.list_page("/acme")
+    kinds = [pb.Attributes, errors.NotFound, errors.Denied, errors.Invalid, errors.Invalid]
+    answers = batch.run(return_errors=True)
+    assert [type(it) for it in answers] == [*kinds, pb.ListResponse]
+    assert answers[1].__notes__ == ["in call 1 of the batch: stat"]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+def test_a_batch_of_reads_outlasts_its_gateway(cluster, files, monkeypatch, fault):
+    create_and_stat(files, "f", 100)
+    batch, gateway, concluded = files.batch(), files._gateways.current(), itertools.count()
+    process, conclude = cluster.gateways[cluster.addresses.index(gateway.address)], gateway.conclude
+
+    def conclude_until_the_fault(*arguments):
+        if next(concluded) == 2000:
+            process.send_signal(fault)
+        return conclude(*arguments)
+
+    monkeypatch.setattr(gateway, "conclude", conclude_until_the_fault)
+    for number in range(10_000):
+        batch.stat(f"/acme/f{number % 100}")
+    assert [it.size for it in batch.run()] == [number % 100 for number in range(10_000)]
+    assert next(concluded) > 2000
+
+
 def test_a_batch_for_gateways_that_are_down_does_not_wait_for_every_call(cluster, files):
     for gateway in cluster.gateways:
         gateway.kill()
@@ -70,6 +102,27 @@ def test_a_process_may_fork_right_after_a_batch(files):
     create_and_stat(files, "after", 100)
     for child in children:
         join(child)
+
+
+def test_a_task_goes_on_after_its_check_though_other_calls_keep_failing(cluster, monkeypatch):
+    run_check, seconds_given = Gateway._run_check, []
+
+    def check_and_then_fail(gateway, deadline):
+        seconds_given.append(deadline - time.monotonic())
+        link = run_check(gateway, deadline)
+        gateway.answering = False
+        return link
+
+    async def main():
+        async with async_client(cluster, cluster.addresses[:1]) as files:
+            files.blocking.timeout = 0.001
+            await asyncio.gather(files.stat("/acme"), return_exceptions=True)
+            files.blocking.timeout = LONG
+            await files.stat("/acme")
+
+    monkeypatch.setattr(Gateway, "_run_check", check_and_then_fail)
+    asyncio.run(main())
+    assert seconds_given[0] > 0.001, "the check that others share had only its first caller's time"
 
 
 def test_tasks_that_begin_together_take_turns(cluster, monkeypatch):

@@ -1,8 +1,8 @@
-//! The locks that one partition has granted.
+//! The locks that one partition has granted, in the order of their keys.
 //!
-//! Every write beside a transaction looks here, and most transactions are granted their locks at
-//! once. Granted locks never overlap, so a sorted list can find them, with far fewer comparisons of
-//! keys than an [interval tree](super::interval_tree) needs.
+//! A command looks here if the [filter](super::filter) cannot rule out a conflict. Granted locks never
+//! overlap, so a sorted list can find them, with far fewer comparisons of keys than an
+//! [interval tree](super::interval_tree) needs.
 
 use gridlog_machine::{KeyRange, Locks};
 use smallvec::SmallVec;
@@ -20,12 +20,8 @@ const LONGEST_RUN: usize = 32;
 pub(super) struct Granted(Vec<Vec<(Interval, Owner)>>);
 
 impl Granted {
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn insert(&mut self, interval: &Interval, owner: Owner) {
+        interval.check();
         debug_assert!(!self.overlaps(interval.range()), "locks are exclusive");
         let (index, before) = self.partition_point(|start| start < interval.start());
         let Some(run) = self.0.get_mut(index) else {
@@ -141,7 +137,7 @@ mod tests {
             let all = granted.owners(KeyRange { start: &[], end: None });
             assert!(all.eq(held.iter().rev().copied().map(owner)));
         }
-        assert!(granted.is_empty());
+        assert!(granted.0.is_empty());
     }
 
     #[test]

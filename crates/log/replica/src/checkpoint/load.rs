@@ -4,7 +4,7 @@
 //! load runs on a temporary set of lanes, which may be larger, and then hands over the partitions.
 //! Each lane has a copy of the session table, so it hands them over early if that becomes large.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,16 +12,24 @@ use gridlog_execution::GlobalState;
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogId, PartitionId, Slot, StateMachine};
-use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Floors, Journal, Origin, high_water};
+use gridlog_storage::{File, Fs};
 
 use super::journal_writer::JournalWriter;
+use super::preload::Parsed;
 use super::replay::Replay;
 use super::replay_check::ReplayCheck;
 use super::snapshots::SnapshotReader;
 use crate::job::Loaded;
 use crate::lanes::{Lanes, pending_imports};
 use crate::sync::thread;
+
+/// A load of a larger folder keeps every core busy for long enough to delay an acceptor on the same machine.
+const LONG_LOAD_BYTES: u64 = 256 << 20;
+
+/// Each thread that reads snapshots has buffers, and a partition whose old results are not yet swept. So a
+/// further one needs this much of the memory that is allowed beside the state.
+const ALLOWANCE_PER_READER_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Loader<'a, S, F: Fs> {
     pub lanes: &'a Lanes<S>,
@@ -37,13 +45,36 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
     /// Loads the disk into the lanes. Also returns the partitions whose own file is older than
     /// their snapshot in a bundle, which can happen after a state transfer. Those files must be
     /// rewritten before the bundle is, or the newer snapshot would be lost.
-    pub fn load(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
+    pub(super) fn load(
+        &self,
+        parsed: BTreeMap<FileId, Parsed<S>>,
+    ) -> io::Result<(Loaded, Vec<PartitionId>)> {
         // Drop the old state first, so that the old and the new are never in memory together.
         self.lanes.reset(self.genesis);
-        self.read_disk().inspect_err(|_| self.lanes.reset(self.genesis))
+        let read_politely = |parsed| {
+            (self.journal_writer.tuning.give_way)();
+            self.read_disk(parsed)
+        };
+        // A thread cannot take its priority back.
+        let loaded = match self.parallel && self.is_long() {
+            true => thread::scope(|it| {
+                it.spawn(|| read_politely(parsed)).join().expect("no load panics")
+            }),
+            false => self.read_disk(parsed),
+        };
+        loaded.inspect_err(|_| self.lanes.reset(self.genesis))
     }
 
-    fn read_disk(&self) -> io::Result<(Loaded, Vec<PartitionId>)> {
+    fn is_long(&self) -> bool {
+        let fs = &self.journal_writer.fs;
+        let names = fs.list().unwrap_or_default();
+        names.iter().flat_map(|name| fs.open(name)?.size()).sum::<u64>() > LONG_LOAD_BYTES
+    }
+
+    fn read_disk(
+        &self,
+        parsed: BTreeMap<FileId, Parsed<S>>,
+    ) -> io::Result<(Loaded, Vec<PartitionId>)> {
         let files = &self.journal_writer.files;
         only_log(self.logs.iter().copied())?;
         let present = files.scan()?;
@@ -57,10 +88,13 @@ impl<S: StateMachine, F: Fs> Loader<'_, S, F> {
         self.journal_writer.placed_at.store(manifest.placed_at().0, Relaxed);
 
         let (mut whole_at, mut outdated) = (manifest.slot(), Vec::new());
-        let reader =
-            SnapshotReader { files, threads: self.parallel.then(|| self.lanes.load_threads()) };
+        let roomy = self.lanes.allowance_bytes() / ALLOWANCE_PER_READER_BYTES;
+        let cores = self.journal_writer.tuning.load_cores.min(roomy as usize);
+        let threads = self.lanes.load_threads().max(cores);
+        let reader = SnapshotReader { files, threads: self.parallel.then_some(threads) };
         let (logs, snapshots) = reader.read_newest(
             present.into_iter().collect(),
+            parsed,
             &manifest,
             self.lanes.loading_feed(),
         )?;

@@ -5,6 +5,7 @@
 //! and so is a range of a directory's names with their subtrees.
 
 use gridlog_machine::{Locks, LogFormat, PartitionId};
+use wide::u8x16;
 
 use super::command::{Command, is_compound};
 use super::format_4;
@@ -56,17 +57,14 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
     }
 }
 
-/// Adds the keys of a usual write for one partition without validating it. Returns false for any other.
+/// Estimates the keys of a usual write for one partition without validating it. Returns false for any other.
 fn estimate(command: &[u8], locks: &mut Locks) -> bool {
     use OperationHeader::*;
-    let mut add =
-        |path, suffix| locks.add_up_to_suffix_with(|key| append_encoded(path, key), &[suffix]);
+    let mut add = |path| locks.estimate_subtree(path, b'/');
     match OperationHeader::of(command).map(|(header, _)| header) {
-        Some(Mkdir(path) | Create(path) | Delete(path)) => add(path, AFTER_SUBTREE),
-        Some(Rename(from, to)) => [from, to].into_iter().for_each(|path| add(path, AFTER_SUBTREE)),
-        Some(SetAttr(path) | LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path)) => {
-            add(path, SEPARATOR)
-        }
+        Some(Mkdir(path) | Create(path) | Delete(path) | SetAttr(path)) => add(path),
+        Some(LeaseAcquire(path) | LeaseRenew(path) | LeaseRelease(path)) => add(path),
+        Some(Rename(from, to)) => [from, to].into_iter().for_each(add),
         _ => return false,
     }
     true
@@ -141,6 +139,22 @@ fn append_key(path: Path<'_>, key: &mut Vec<u8>) {
     append_encoded(path.as_str().as_bytes(), key);
 }
 
+#[inline]
 fn append_encoded(path: &[u8], key: &mut Vec<u8>) {
-    key.extend(path.iter().map(|&byte| if byte == b'/' { SEPARATOR } else { byte }));
+    let encode = |byte| if byte == b'/' { SEPARATOR } else { byte };
+    let Some(last) = path.last_chunk::<16>() else {
+        return key.extend(path.iter().copied().map(encode));
+    };
+    // The last chunk overlaps the one before, which is much quicker than ending a byte at a time.
+    let start = key.len();
+    key.extend_from_slice(path);
+    let (chunks, _) = key[start..].as_chunks_mut::<16>();
+    chunks.iter_mut().for_each(|chunk| *chunk = encode_chunk(*chunk));
+    *key.last_chunk_mut().expect("the path is in it") = encode_chunk(*last);
+}
+
+#[inline]
+fn encode_chunk(chunk: [u8; 16]) -> [u8; 16] {
+    let chunk = u8x16::from_array(chunk);
+    chunk.simd_eq(u8x16::splat(b'/')).select(u8x16::splat(SEPARATOR), chunk).to_array()
 }
