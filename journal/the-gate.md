@@ -127,3 +127,24 @@ Explicit vectors for the sums (`09397d21`) brought it to 43 s. The starved test 
 We had guessed that only such a build could fail. That was wrong. Built as the gate builds it, the test takes about 42 s of CPU. It passed 4 of 4 runs on two cores of a busy machine,
 and failed 1 of 2 on one core beside six busy loops, with the replica at slot 1,434 of 3,260 and gaining. So its wait hides a demand on the processor, and it can still fail on a starved machine.
 A wait that ends only when the replica stops gaining would remove that demand. It is not built.
+
+## Margins
+
+A review counted 439 runs in the fault suite, so one chance failure in 630 refuses half of all changes, and 20 repeats usually miss such a case. It advised printing each bound beside what was measured.
+
+Every `within` and `wait_for` now notes how much of its time it used, so no case had to change. The runner prints the nearest, and how late a sleeping thread woke on the case's cores.
+Figures in verdicts are noted only where a case calls `exceeds`, which two do. About 70 more compare a figure in their `return`. Converting those means repeating each, mostly heavy cases of memory, and was left.
+Stalls of the disk are not recorded, since a probe that syncs would change what the cases measure.
+
+Three cases had been named as unsteady. All ran on two cores of a busy machine.
+
+| Case | Runs | Nearest bound | Verdict |
+| --- | --- | --- | --- |
+| `dead-shard-fails-a-whole-batch` | Beside eight busy loops it failed 3 of 5. Mended, it passed 5 of 5, and then 8 of 8 beside other cases | | [Two bugs in the Python client](bugs/dead-shard-fails-a-whole-batch.md) |
+| `kv-command-leaves-its-session` | 20 of 20, beside four busy loops | 8.4 of 60 s | Its earlier mending holds |
+| `log-takes-a-large-snapshots-room` | 5 of 5, two or three of them beside busy loops | 13 of 75 s | Not reproduced. Its refusal may be the one that [its page](bugs/log-takes-a-large-snapshots-room.md) ends with, but we did not see that log |
+
+In 54 light cases of clients, the nearest was 3 of 10 s, in `blocked-follower-ignores-sigterm`.
+
+**Not done.** The wire's variant `OpenSession` is still served, though no client of 0.3.0 sends it. The fault suite's own client, the hostile drill and several scripts use it, and a provisional session ends after 15 s unless it is
+confirmed. So removing it changes those tests' loads, to save about ten lines.
