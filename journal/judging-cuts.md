@@ -68,4 +68,18 @@ Gathering a directory before its quota fills would avoid that, but the planner c
 A move took its ranges in the order of their names, so relief came in proportion to the bytes. Its steps now wait in order of the samples in their ranges.
 In the test of that, a quarter of the bytes take over half of the load with them.
 
+## A peak on a lane that is already full
+
+One replica of three lanes and 500,000 files was stopped for four fifths of the time, on five cores of a busy machine. It was offered 220,000 a second, which just filled its one busy lane. One run each:
+
+| | Refused | Afterwards |
+| --- | --- | --- |
+| The planner paused | None in 10 s, at a p99 of 240 to 280 ms | |
+| The planner on | 490,000, in the 7 s that the move took | None, and no quicker |
+
+So the planner now acts where it used not to, and **a move that begins at a full lane first makes things worse.** A split volume costs its source more at once, and relief comes only as load leaves.
+The drill's `peak`, with two lanes and more load than both can carry, refused 53% against 28% in 26 s, which is less than the minute after which such a cut is undone. Its cores were shared with the load and with compilers.
+
+The first transfer came 2 s after the decision, since each new partition was probed in turn, and each directory split in turn, behind the queue. Those steps now go a level at a time.
+
 **Not done:** writes under a full quota on a directory that is too large for one partition are still transactions.

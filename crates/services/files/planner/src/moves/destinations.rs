@@ -1,7 +1,9 @@
 //! Finds unused partitions on given shards.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 
+use futures_util::{Stream, StreamExt, stream};
 use gridlog_client::Reader;
 use gridlog_metadata::api::ROOT_PARTITION;
 use gridlog_protocol::{PartitionId, Placement, ShardId};
@@ -20,33 +22,38 @@ pub async fn unused_partitions(
     table: &Table,
     shards: &[ShardId],
 ) -> Vec<Result<PartitionId, Error>> {
-    let (mut passed, mut found): (BTreeSet<_>, Vec<Result<_, _>>) = (table.holders(), Vec::new());
-    passed.insert(ROOT_PARTITION);
-    for &shard in shards {
+    let mut held = table.holders();
+    held.insert(ROOT_PARTITION);
+    let mut found = vec![Err(Error::NoDestination); shards.len()];
+    for &shard in BTreeSet::from_iter(shards) {
         let all = (0..=u16::MAX).map(|step| PartitionId(table.home.0.wrapping_add(step)));
         let is_candidate = |id: &PartitionId| {
-            placement.shard_of(*id) == shard && !placement.is_moving(*id) && !passed.contains(id)
+            placement.shard_of(*id) == shard && !placement.is_moving(*id) && !held.contains(id)
         };
+        let wanted = Vec::from_iter((0..shards.len()).filter(|&index| shards[index] == shard));
+        let probe = |id| async move { Ok((id, requests::volumes_in(env, id).await?.0.is_empty())) };
+        let probes = stream::iter(all.filter(is_candidate)).map(probe);
+        let mut probes = pin!(probes.buffered(wanted.len().min(MAX_PROBES)));
         // A shard that does not answer is waited for only once.
-        let failed = shards.iter().zip(&found).find(|(it, found)| **it == shard && found.is_err());
-        let chosen = match failed {
-            Some((_, &failure)) => failure,
-            None => first_unused(env, all.filter(is_candidate)).await,
-        };
-        passed.extend(chosen);
-        found.push(chosen);
+        let mut failure = None;
+        for index in wanted {
+            found[index] = match failure {
+                Some(error) => Err(error),
+                None => first_unused(&mut probes).await,
+            };
+            failure = found[index].err();
+        }
     }
     found
 }
 
 async fn first_unused(
-    env: &impl Reader,
-    candidates: impl Iterator<Item = PartitionId>,
+    probes: &mut (impl Stream<Item = Result<(PartitionId, bool), Error>> + Unpin),
 ) -> Result<PartitionId, Error> {
-    let mut last = Err(Error::NoDestination);
-    for candidate in candidates.take(MAX_PROBES) {
+    let (mut probes, mut last) = (probes.take(MAX_PROBES), Err(Error::NoDestination));
+    while let Some((candidate, is_unused)) = probes.next().await.transpose()? {
         last = Ok(candidate);
-        if requests::volumes_in(env, candidate).await?.0.is_empty() {
+        if is_unused {
             break;
         }
     }

@@ -10,7 +10,7 @@ mod heat;
 mod transfers;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures_util::{StreamExt, stream};
@@ -21,7 +21,7 @@ use gridlog_protocol::{PartitionId, Placement};
 pub use self::destinations::unused_partitions;
 pub use self::heat::Heat;
 
-use crate::interval::{Interval, ancestors};
+use crate::interval::{Interval, ancestors, upwards};
 use crate::requests::{self, Error};
 use crate::table::{Scope, Span, Table};
 use crate::{Limits, Writer};
@@ -29,7 +29,7 @@ use crate::{Limits, Writer};
 /// A move is given up after this many passes, or after this many in a row that move nothing.
 const MAX_PASSES: usize = 16;
 const MAX_FRUITLESS_PASSES: usize = 3;
-const MERGES_AT_ONCE: usize = 32;
+const DIRECTORIES_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Move {
@@ -112,15 +112,12 @@ impl<'a, W: Writer> Mover<'a, W> {
     /// A move whose splits are refused is left out, and the others go on.
     async fn pass(&self, moves: &[Move]) -> Result<Pass, Error> {
         let mut table = self.table().await?;
-        let (mut ready, mut outcome) = (Vec::new(), Ok(()));
-        for it in moves {
-            match self.split_along(&mut table, &it.interval).await {
-                Ok(()) => ready.push(it),
-                Err(error) => outcome = Err(error),
-            }
-        }
+        let refused = self.split_along(&mut table, moves).await;
+        let outcome = refused.values().next().map_or(Ok(()), |&error| Err(error));
+        let is_ready =
+            |it: &&Move| !it.interval.boundary_directories().any(|it| refused.contains_key(it));
         let mut misplaced: Vec<(Span, PartitionId)> = Vec::new();
-        for Move { interval, from, to } in ready {
+        for Move { interval, from, to } in moves.iter().filter(is_ready) {
             let is_due = |span: &Span| span.owner != *to && from.is_none_or(|it| it == span.owner);
             misplaced.extend(table.spans(interval).into_iter().filter(is_due).map(|it| (it, *to)));
         }
@@ -130,21 +127,32 @@ impl<'a, W: Writer> Mover<'a, W> {
         self.transfer_all(misplaced).await.and(outcome).map(|()| Pass::Moved)
     }
 
-    /// A bound may pass through a name that is no directory, which then needs no split.
-    async fn split_along(&self, table: &mut Table, interval: &Interval) -> Result<(), Error> {
-        for bound in interval.bounds() {
-            for directory in ancestors(bound) {
-                if table.directories.contains_key(directory) {
-                    continue;
-                }
-                match self.split(directory, table.owner_of(directory)).await {
-                    Ok(()) => table.add_split(directory),
-                    Err(Error::Rejected(api::Error::NotFound | api::Error::NotADirectory)) => break,
-                    Err(error) => return Err(error),
+    /// Splits the directories that the bounds pass through, a level at a time, and returns those that were
+    /// refused. A bound may pass through a name that is no directory, which then needs no split.
+    async fn split_along<'m>(
+        &self,
+        table: &mut Table,
+        moves: &'m [Move],
+    ) -> BTreeMap<&'m str, Error> {
+        let all = moves.iter().flat_map(|it| it.interval.boundary_directories());
+        let all = BTreeSet::from_iter(all.map(|it| (ancestors(it).count(), it)));
+        let mut refused = BTreeMap::new();
+        for level in Vec::from_iter(all).chunk_by(|left, right| left.0 == right.0) {
+            let is_split = |path: &str| table.directories.contains_key(path);
+            let due =
+                level.iter().filter(|&&(_, it)| !is_split(it) && upwards(it).take(1).all(is_split));
+            let due = Vec::from_iter(due.map(|&(_, it)| (it, table.owner_of(it))));
+            let split = |(path, owner)| async move { (path, self.split(path, owner).await) };
+            let outcomes = stream::iter(due).map(split).buffered(DIRECTORIES_AT_ONCE);
+            for (path, outcome) in outcomes.collect::<Vec<_>>().await {
+                match outcome {
+                    Ok(()) => table.add_split(path),
+                    Err(Error::Rejected(api::Error::NotFound | api::Error::NotADirectory)) => {}
+                    Err(error) => _ = refused.insert(path, error),
                 }
             }
         }
-        Ok(())
+        refused
     }
 
     /// Merges those of the split directories at and below `tops` that have one owner, deepest
@@ -161,7 +169,7 @@ impl<'a, W: Writer> Mover<'a, W> {
         for level in whole.chunk_by(|left, right| left.0 == right.0).rev() {
             let merge =
                 async |&(_, (path, owner)): &(_, (&String, _))| self.merge(path, owner).await;
-            stream::iter(level).for_each_concurrent(MERGES_AT_ONCE, merge).await;
+            stream::iter(level).for_each_concurrent(DIRECTORIES_AT_ONCE, merge).await;
         }
         Ok(())
     }
