@@ -81,7 +81,8 @@ def exceeds(measured: float, bound: float) -> bool:
 
 def note_margin(measured: float, bound: float) -> None:
     """Keeps the highest share of its bound that each line of the case has used."""
-    lines = (line for frame, line in traceback.walk_stack(sys._getframe()) if frame.f_globals.get("__name__") == "__main__")
+    stack = traceback.walk_stack(sys._getframe())
+    lines = (line for frame, line in stack if frame.f_globals.get("__name__") == "__main__")
     line = next(lines, None)
     if line and bound > 0:
         MARGINS[line] = max(MARGINS.get(line, (0, 0, bound)), (measured / bound, measured, bound))
