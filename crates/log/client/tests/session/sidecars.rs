@@ -8,9 +8,12 @@ use gridlog_cluster::Layout;
 use gridlog_log_client::Options;
 use gridlog_log_client::core::{Directory, FindSidecar};
 use gridlog_protocol::{Membership, NodeId, Role};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::world::Fate::Answered;
-use crate::world::{Health, READ, World, directory};
+use crate::world::{Health, READ, WRITE, World, directory};
 
 const SEEDS: u64 = 20;
 
@@ -270,5 +273,31 @@ fn it_leaves_a_sidecar_that_gives_no_results_and_lets_go_of_one_that_is_stopping
         world.drain(sidecar);
         world.read_for(10);
         assert!(world.session.links().all(|link| link.node() != Some(sidecar)));
+    }
+}
+
+#[test]
+fn a_write_keeps_its_number_and_is_answered_however_its_sidecar_comes_and_goes() {
+    let troubles = [Health::Frozen, Health::Dead, Health::CutOff, Health::Distant(150)];
+    for (seed, (mut world, sidecar)) in worlds().enumerate() {
+        let mut rng = SmallRng::seed_from_u64(seed as u64);
+        for _ in 0..40 {
+            // The session comes back on its kept connection, which may fail again at once.
+            let pause = Health::PausedUntil(world.now_ms + rng.random_range(20..900));
+            let trouble = if rng.random() { pause } else { *troubles.choose(&mut rng).unwrap() };
+            world.health.insert(sidecar, trouble);
+            world.otherwise = Answered(rng.random_range(1..100));
+            let attempts = world.attempts.len();
+            let (outcome, took) = world.call(WRITE);
+            assert!(outcome.is_ok() && took < 6_000, "{outcome:?} after {took} ms");
+            world.run_for(rng.random_range(0..300));
+            world.health.remove(&sidecar);
+            world.run_for(rng.random_range(5..300));
+            let identities: BTreeSet<_> =
+                world.attempts[attempts..].iter().map(|it| (it.client, it.seq)).collect();
+            assert_eq!(identities.len(), 1);
+        }
+        world.read_for(30_000);
+        assert_eq!(world.batcher(), sidecar);
     }
 }
