@@ -10,6 +10,7 @@ import math
 from collections import defaultdict
 from dataclasses import replace
 
+from archives import check_archives
 from faults import NORMAL_SECONDS
 from feed_check import check_feed, check_library_watch
 from forged_batches import check_forged_batches
@@ -22,6 +23,7 @@ from memory_faults import check_altered_memory
 from order_check import check_register, check_rising
 from restores import check_restores
 from salvages import check_salvages
+from scans import check_scans
 from session_check import check_sessions, check_sessions_were_tried
 from storage_check import STORAGE_CHECKS
 from tenant import check_tenants
@@ -321,7 +323,8 @@ CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once,
           check_sessions, check_sessions_were_tried, check_tenants, *TREE_CHECKS, *STORAGE_CHECKS,
           check_refused_repeats, check_reads_are_never_in_doubt, check_timeouts, check_library_watch,
           check_imports, check_restores, check_withdrawn_keys, check_forgeries, check_library_leases, check_recoveries,
-          check_forged_batches, check_salvages, check_closed_imports, check_watched_imports, check_altered_memory]
+          check_forged_batches, check_salvages, check_closed_imports, check_watched_imports, check_altered_memory,
+          check_scans, check_archives]
 
 
 def violations(history):

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 REFUSALS = {"overloaded", "unavailable"}
 DOUBTS = {"unknown", "session_expired"}
-READS = {"stat", "list", "quota_get"}
+READS = {"stat", "list", "quota_get", "scan"}
 
 
 def is_settled(answer):

@@ -46,6 +46,8 @@ SAFETY = {
     "leases follow renames": "D104",
     "only dead files": "D110",
     "every dead file": "D110",
+    "pages of a scan": "B3 D112",
+    "rollbacks": "D114",
 }
 # Time that was lost, with the bugs that are known to cause it. It counts as known only while the known issues list one of them.
 OUTAGES = {
@@ -74,6 +76,7 @@ OUTAGES = {
     "recovers from an overload": ("D24", "flow-promise-is-not-kept"),
     "moves large directories on slow disks": ("D12 D17 D36", ""),
     "backups finish": ("D40", ""),
+    "archives keep up": ("D113", ""),
     "calls end in time": ("D53", ""),
     "gateways stop in time": ("D69", ""),
 }

@@ -14,10 +14,10 @@ END_SECONDS = 10
 
 
 class Recording:
-    def __init__(self, program, path, watch_all=True, gateway=None, is_tree=False):
+    def __init__(self, program, path, watch_all=True, gateway=None, is_tree=False, is_one_shard=False):
         self.program, self.recorder = program, Recorder(path)
         tag = "oc" + secrets.token_hex(4)
-        self.recorder.note("start", tag=tag, unix=time.time(), is_tree=is_tree)
+        self.recorder.note("start", tag=tag, unix=time.time(), is_tree=is_tree, is_one_shard=is_one_shard)
         self.places = (TreePlaces if is_tree else Places)(tag)
         self.pipe = Pipe(program, self.recorder, 2)
         self.places.make(self.pipe)

@@ -14,8 +14,8 @@ HOST = "127.0.0.1"
 BASE_PORT = 7000
 
 
-def restore(binary, place, folder, generation, env=None):
-    return subprocess.run([binary, "restore", "--from", place, "--dir", folder, "--shards", "2", "--generation", str(generation)],
+def restore(binary, place, folder, generation, env=None, flags=()):
+    return subprocess.run([binary, "restore", "--from", place, "--dir", folder, "--shards", "2", "--generation", str(generation), *flags],
                           capture_output=True, text=True, env=env)
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import restores
 import tenant
+from archives import Archive
 from buckets import BucketFaults
 from cluster import MIXED_SETTINGS, Cluster, bring_up, prepare_network
 from disks import Ext4Disk, MemoryDisk
@@ -21,6 +22,8 @@ from program import Pipe, Program
 from recording import END_SECONDS, Recording
 from resume_faults import ResumeFaults
 from salvages import UNEVEN_WORKS, SalvageFaults
+from scans import Scanners
+from servers import ServerCluster, ServerFaults
 from storage import Storage
 from tree_faults import TreeFaults
 from upgrades import UpgradeFaults
@@ -69,6 +72,8 @@ class Layout:
     # Nodes have real file systems and hooks.c, imports are repeated, every backup is judged and the last is restored in every way. It needs root.
     is_aimed: bool = False
     salvages: bool = False  # One more backup is taken from the replicas alone, after the run.
+    servers: bool = False  # There are three machines, and the members of each share a process.
+    archives: bool = False  # An archiver runs, a client rolls back, and some moments are restored.
 
 
 def aimed(flags, extra_faults=(), **more):
@@ -94,6 +99,11 @@ LAYOUTS = {
     "upgrade-tree": Layout("--lanes 2 --shards 3", ["take_backup"] * 5, length=0.5, old_release=True, auto_split="stress", counters=STRESS_COUNTERS),
     "upgrade-in-place": Layout("--lanes 2 --shards 3", TREE_FAULTS, old_release=True, upgrades=True, auto_split="stress", counters=STRESS_COUNTERS),
     "upgrade-rolling": Layout("--lanes 2 --shards 3 --tls", TREE_FAULTS, length=2, old_release=True, rolls=True, auto_split="stress", counters=STRESS_COUNTERS),
+    "upgrade-servers": Layout("--lanes 2 --leaders 3 --proxies 3 --batchers 3 --unbatchers 0 --replicas 3 --tls", length=2, old_release=True, rolls=True,
+                              own_hosts=True, servers=True),
+    "servers": Layout("--servers 3 --lanes 2 --tls", ["replace_member", "kill_all_in_transfer", "freeze_planner"], length=2, auto_split="stress",
+                      counters=["splits", "merges", "slots_on_the_short_path"], servers=True, archives=True),
+    "archive": Layout("--lanes 2 --shards 2", archives=True),
     "spread": Layout("--lanes 2 --shards 3", TREE_FAULTS, length=2, auto_split="stress", counters=STRESS_COUNTERS),
     "sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", TREE_FAULTS + HOST_FAULTS, length=2, auto_split="stress",
                        own_hosts=True, counters=[*STRESS_COUNTERS, "reads_hedged", "duplicate_results_dropped"]),
@@ -148,7 +158,8 @@ def run(options):
     disks = (Ext4Disk if layout.is_aimed else MemoryDisk) if layout.own_disks and options.own_network else None
     with contextlib.ExitStack() as cleanup:
         binary = options.old_gridlog if layout.old_release else options.gridlog
-        cluster = Cluster(binary, folder, layout.flags.split(), options.own_network, disks, layout.settings, layout.own_hosts, layout.is_aimed)
+        kind_of_cluster, kind_of_faults = (ServerCluster, ServerFaults) if layout.servers else (Cluster, AllFaults)
+        cluster = kind_of_cluster(binary, folder, layout.flags.split(), options.own_network, disks, layout.settings, layout.own_hosts, layout.is_aimed)
         cleanup.callback(cluster.close)
         cluster.node_args += ["--trust-disk"] * options.lie_about_disks
         load = Load(cluster, layout.files, workload_of(layout, folder))
@@ -156,11 +167,16 @@ def run(options):
         # A flood offers more writes than one watcher can read, and the documents say that it may be trimmed.
         # Changes that are watched are part of the snapshots, which would then grow too fast for frequent checkpoints.
         watch_all = "flood" not in layout.extra_faults and not layout.greedy_tenant and not layout.is_aimed
-        recording = Recording(cluster.program, f"{folder}.jsonl", watch_all, gateway if layout.gateway else None, is_tree=bool(layout.auto_split))
+        recording = Recording(cluster.program, f"{folder}.jsonl", watch_all, gateway if layout.gateway else None, is_tree=bool(layout.auto_split),
+                              is_one_shard=layout.servers)
         if layout.auto_split:
             cluster.program.run("settings", "set", "auto-split", layout.auto_split).check_returncode()
         if layout.auto_split and not layout.old_release:
             Storage(recording.clients).start()
+        if not layout.old_release:
+            Scanners(recording.clients, cluster.program).start()
+        if archive := Archive(recording.clients, folder / "archive") if layout.archives else None:
+            cleanup.callback(archive.close)
         greedy = tenant.GreedyTenant(cluster, recording) if layout.greedy_tenant else None
         if layout.is_aimed:
             start_importing(recording, gateway)
@@ -168,7 +184,7 @@ def run(options):
         bench = load.start(options.rate * layout.weight, seconds)
         cleanup.callback(bench.kill)
         cluster.wait_until_whole(30)
-        faults = AllFaults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * bool(disks), gateway)
+        faults = kind_of_faults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * bool(disks), gateway)
         faults.steals_server_keys, faults.greedy = options.steal_server_keys, greedy
         if greedy:
             greedy.reach_limits(60)
@@ -179,14 +195,15 @@ def run(options):
                 cleanup.callback(bench.kill)
         if layout.rolls:
             seconds //= 2
-            if faults.mix_in(options.gridlog) and faults.run(seconds, options.only, goes_on=True):
-                faults.finish_upgrade(options.gridlog)
+            if faults.mix_in(options.gridlog) and faults.run(seconds, options.only, goes_on=True) and faults.finish_upgrade(options.gridlog):
+                Scanners(recording.clients, cluster.program).start()
         is_whole = faults.run(seconds, options.only, extras_first=layout.is_aimed)
         if layout.old_release or layout.is_aimed and is_whole and not faults.backups:
             faults.take_backup()
         if greedy:
             greedy.finish()
         recording.finish()
+        moments = archive.finish() if archive else []
         if library:
             library.finish(END_SECONDS)
         if is_whole:
@@ -204,6 +221,12 @@ def run(options):
             read_backup(options.gridlog, recording, restored, t0, t1, is_uneven=place in faults.uneven)
         else:
             recording.recorder.note("trouble", what=f"{place} succeeded, but cannot be restored: {said.stderr}", promise="backup")
+    for generation, (moment, t0, t1) in enumerate(moments, JUDGED_BACKUPS + 1):
+        restored = folder / f"archive-restored-{generation}"
+        said = restores.restore(options.gridlog, archive.place, restored, generation, flags=["--at", moment])
+        recording.recorder.note("unarchived", moment=moment, status=said.returncode, said=said.stdout + said.stderr)
+        if said.returncode == 0:
+            read_backup(options.gridlog, recording, restored, t0, t1, is_uneven=False)
     if faults.backups and layout.is_aimed and not faults.bucket:
         restores.Restores(options.gridlog, recording.recorder, faults.backups[-1][0], generation).try_every_way()
 

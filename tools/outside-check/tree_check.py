@@ -155,7 +155,8 @@ def check_tree_was_tried(history):
         return
     if not any(note["status"] == 0 for note in history.notes("split")):
         yield "untried", "no `gridlog split` succeeded, so that is untried"
-    if len({volume for note in history.notes("spread") for volume in note["volumes"]}) < VOLUMES:
+    has_shards = not history.notes("start")[0].get("is_one_shard")
+    if has_shards and len({volume for note in history.notes("spread") for volume in note["volumes"]}) < VOLUMES:
         yield "untried", "some recorded volume was never seen on several shards, so that is untried"
     if not any(note["seen"] for note in history.notes("replay")):
         yield "untried", "no tide was watched, so that is untried"
