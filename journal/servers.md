@@ -83,7 +83,7 @@ Each slot was traced through every stage, with 8 million files and five lanes a 
    So did pinning the batchers, confining each server to eight cores, and letting other threads onto the lanes' cores. Six lanes a server left too few cores for the rest, and four were full at 1.5 million.
 2. **With pinning, the p99 of writes is about twice their median.** A rename between partitions passes through the log twice, and such renames are probably most of the slowest 1% (not traced one by one). So the limit of 20 ms needs a median near 10.
 3. **In longer trials the disk decides.** With 20 million files at 1.5 million a second, the mean latency was 7 ms in most seconds. But for 5 to 10 s at a time votes took over 20 ms, and both trials of 20 s missed the limit, with a p99 of 45 and 56 ms.
-   The three servers share one virtual disk, and wrote 470 MB/s to it, or 780 with checkpoints running. The stalls were worse during checkpoints, but also came with those nearly stopped.
+   The three servers share one virtual disk, and wrote 470 MiB/s to it, or 780 with checkpoints running. The stalls were worse during checkpoints, but also came with those nearly stopped.
    Longer strides for checkpoints, and fewer syncs of the journal, did not help. A later trial of separate processes wrote as much and had no stalls. It may have met a calmer disk, and that was not resolved.
 
 ## Where it stands
@@ -99,3 +99,43 @@ At 1.5 million the servers use 16 cores and the generator 4.3, so 32 cores that 
 - The table of duplicate answers, which takes 0.2 cores.
 
 The service lost when a server dies at 60% of the rate was not measured.
+
+## The bytes on disk, and a design to cut them
+
+Nothing here was built. The totals were measured at the device, at 1.5 million operations a second, of which 345,000 are writes. **Their parts are computed,** from 205 bytes a write, which [the plumbing](plumbing.md) measured on the mix over many volumes.
+
+| For three servers | MiB/s | From |
+| --- | --: | --- |
+| Votes | 202 | 205 bytes a write, three times |
+| Journals | 202 | The same bytes again |
+| Marks, and the padding of commits | 11 | About 650 commits a second each, with one page and half a page |
+| Padding of the journals | 1 | Half a page every 384 KiB |
+| Checkpoints, slowed to 8% for that trial | 33 | Their pace |
+| Not accounted for | 22 | Perhaps the votes of transactions, and the file system's own journal |
+| **Measured** | **471** | |
+| **Measured, with checkpoints at their usual pace** | **768** | |
+
+So padding and the second sync cost few bytes, and the log is written three times on each server: as votes, as a journal, and in effect as checkpoints. A checkpoint of 20 million files is 1.1 GB.
+It is due once the journal is as large, or once one of four threads would replay a sixth as much, which is after 0.7 GB. That is one to one and a half bytes of checkpoint for each byte of journal.
+
+**1. Let checkpoints be rarer.** A load now uses every core, but the rule still allows for four threads, and a checkpoint is always due at a journal as large as the snapshots. Make it due by the time that a restart would take
+instead, such as 10 s. With a journal four times the snapshots, checkpoints fall to a quarter of a byte for each byte, and all bytes by a quarter to a third. It changes no format, so do it first.
+It costs a replica a slower restart, though its acceptor does not wait for that. It also takes more room, and `room_to_grow` must still win on a small disk.
+It helps only small shards. A large one would already take longer than that to replay its journal.
+
+**2. Let a journal refer to its sibling's votes.** This saves the second row, which is 43% of the bytes between checkpoints. A replica would save, for each slot, only its ballot and checksum, and read the value from the vote log beside it.
+A slot that its acceptor lacks, or has voted on differently, is saved whole, as today. The acceptor hands a trimmed segment to the replica by a hard link, and does not recycle it until the replica has let it go.
+
+- **The copies are no longer independent.** One bad sector takes both the vote and the journal's copy. Today a slot that is not trimmed has up to six, on three disks, and would then have three. The promise counts disks, but
+  on a server with two disks it would count one twice, so this must be refused unless both folders share a device.
+- **A replica may report a slot as durable only once the vote is synced and the link is.** Otherwise trimming frees the only copy. The link must also outlast a revert, which sets the votes aside, and a wiped acceptor's folder.
+- **A vote is not a decision.** A later ballot may supersede it, so the reference must name the record and check its sum. The replica's hash of the log is the last defence.
+- **Segments are recycled later,** by a whole checkpoint. The vote log then needs more of them, and a new one is first filled with zeros, which would give the saving back until it has enough.
+- **Peers, backups and the archive read the journal,** and so would need the references resolved. With several shards a vote holds every shard's records, so it suits one shard alone.
+
+It needs a format, power cuts at every sync of both folders, and the simulator's faults of disks on both at once.
+
+**3. Compression is ruled out as before.** LZ4 left 78 to 86% of the mix's log, and Zstandard would cost about 0.7 cores a server to halve a journal.
+
+The first two together would leave about 290 MiB/s on average, against 640 to 740 now (computed). **Whether that ends the stalls is not known,** since they also came at 470. So first put the three servers on three disks, or in memory as a diagnosis.
+If the stalls go with a disk each, they belong to this way of measuring, and only the first step is worth its risk.
