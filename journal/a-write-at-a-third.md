@@ -26,7 +26,7 @@ So the work began from the other end: keep the one path and all its checks, and 
 
 ## The result
 
-**The aim is missed.** In the store alone a write takes two thirds of its instructions and about 0.72 of its time, where the aim was 0.35. A `stat` takes about 0.84 of its time, where the aim was 0.5.
+**The aim is missed.** In the store alone a write takes two thirds of its instructions and 0.72 to 0.75 of its time, where the aim was 0.35. A `stat` takes 0.85 to 0.87 of its time, where the aim was 0.5, and a list 0.67 to 0.72. Those are four runs of the last build.
 There is still one copy of the rules. No format changed, and a file takes the same memory: 279.6 MB against 279.3 for 4 million.
 
 **The method.** The example `store` of `gridlog-bench` records the load generator's requests, and replays them on one core in a lane's groups. Instructions are by callgrind, on `one-volume` with 300,000 files and its top two levels split.
@@ -47,18 +47,18 @@ a processor stalls when it copies what it has just written in pieces. The index 
 
 | Other loads, with the general forms of the writes | Write | `stat` | List |
 | --- | --- | --- | --- |
-| `giant-directory` | 0.69 | 0.83 | 0.67 |
-| `lease-heavy` | 0.71 | 0.79 | |
-| `deep-paths` | 0.76 | 0.67 | 0.69 |
+| `giant-directory` | 0.70, 0.70 | 0.80, 0.80 | 0.77, 0.79 |
+| `lease-heavy` | 0.72 | 0.81 | |
+| `deep-paths` | 0.77, 0.78 | 0.60, 0.63 | 0.69, 0.69 |
 | `store`, with its data but without its transactions | 0.67 | 0.82 | 0.75 |
 | The same, collecting dead files | 0.64 | 0.81 | 0.82 |
 | The same, with a trash | 0.75 | 0.78 | 0.70 |
 | Names of 250 bytes that all have one tag, in two patterns: creates; deletes | 0.65, 0.75; 0.80, 0.79 | 0.91, 0.94 | |
 
-Each is one run. `deep-paths` had gained nothing for reads, since a long name lies behind two pointers that nothing prefetched. A climb now spends three turns on such a name. By itself that took 46% off a `stat` there.
+Each figure is one run. `deep-paths` had gained nothing for reads, since a long name lies behind two pointers that nothing prefetched. A climb now spends three turns on such a name. By itself that took 46% off a `stat` there.
 
 **The same bytes.** Every answer, and every digest and size after each round, were those of the old build. That held for all the loads above, and for 1.4 million random requests with odd names, garbled bytes, formats 3 to 6, a trash, collection, split directories and a lack of memory.
-An independent review ran 300 more seeds of those on the first five rows. The tests of altered memory are unchanged. A climb that charges no longer checks each link again, since the same command's lookup has just done so. It is bounded by the size of the table instead.
+An independent review ran 450 more seeds of those, and the simulator's tree world passed 2,000 new seeds. The tests of altered memory are unchanged. A climb that charges no longer checks each link again, since the same command's lookup has just done so. It is bounded by the size of the table instead.
 
 ## What did not help
 
