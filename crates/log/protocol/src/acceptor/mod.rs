@@ -23,7 +23,6 @@ mod stopping;
 mod vouching;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use self::catch_up::{CatchUp, Goal, Outcome};
 use self::enrolment::Enrolment;
@@ -40,7 +39,7 @@ use crate::disk::{DiskEvent, Record, Recovered};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::pace::Pace;
-use crate::peers::DOWN;
+use crate::peers::State;
 use crate::rendezvous::Rendezvous;
 use crate::roster::Roster;
 use crate::timeouts::{self, DISK_FULL_REPORT};
@@ -56,9 +55,6 @@ use crate::{
 };
 
 const HEADERS_PER_PAGE: usize = 4096;
-/// Long enough that any other column is preferred. But a full acceptor must not pass for dead: it
-/// still answers for reads, and the leader treats a full log differently from an unreachable one.
-pub(crate) const FULL_DISK_DELAY: Duration = Duration::from_secs(DOWN.as_secs() / 4);
 
 pub(crate) struct Acceptor {
     standing: Standing,
@@ -297,7 +293,7 @@ impl Acceptor {
     fn on_ping(&self, from: NodeId, sent: Time, cx: &mut Context) {
         if self.voter_in().is_some_and(|ballot| ballot >= self.offered) {
             let backlog =
-                if self.space.is_full { FULL_DISK_DELAY } else { self.ledger.sync_delay(cx) };
+                if self.space.is_full { State::Full.delay() } else { self.ledger.sync_delay(cx) };
             cx.send(from, Message::Proxy(ToProxy::Pong { sent, backlog }));
         }
     }

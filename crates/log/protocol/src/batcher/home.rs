@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use gridlog_flow::RetryBudget;
 
-use crate::peers::{DOWN, Pool, is_fit, keeps_up};
+use crate::peers::{Pool, State, is_fit, keeps_up};
 use crate::wire::grant::Usage;
 use crate::wire::message::{Message, ToReplica};
 use crate::{Context, NodeId, Role, ShardId, Time, timeouts};
@@ -142,7 +142,7 @@ impl Home {
                 self.is_owing = false;
                 doubts.on_needed(1);
             }
-            if self.is_doubted() || delay >= DOWN {
+            if self.is_doubted() || State::of(delay) == State::Down {
                 self.doubt(pool, cx);
             } else if doubts.try_spend(1, cx.now) {
                 self.doubt(pool, cx);

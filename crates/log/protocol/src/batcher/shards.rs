@@ -8,7 +8,7 @@ use gridlog_flow::{Cost, RetryBudget, Shares};
 use super::admission::{Admission, Resource, Transit};
 use super::fan_in::FanIn;
 use super::home::{Home, Rank};
-use crate::peers::{DOWN, Distance, OUT_OF_REACH, Pool, keeps_up};
+use crate::peers::{Distance, OUT_OF_REACH, Pool, State, keeps_up};
 
 use crate::wire::builder::MAX_COPIES_BYTES;
 use crate::wire::frontend::Refusal;
@@ -328,7 +328,7 @@ impl Shards {
         // Batchers that have tried none begin at different shards.
         let first = ShardId((cx.me.0 as usize % self.shards.len()) as u16);
         let (is_down, .., id) = ranked.min_by_key(|&(is_down, is_untried, delay, id)| {
-            (is_down, delay >= DOWN, is_untried, delay, is_untried && id < first)
+            (is_down, State::of(delay) == State::Down, is_untried, delay, is_untried && id < first)
         })?;
         self.pick(id, cx).filter(|_| !is_down)
     }
@@ -418,7 +418,8 @@ impl Shards {
         for (&replica, own) in &*distances {
             // An unbatcher that no replica reaches is no ground for a choice, and any client can name one.
             let is_reached = |unbatcher| {
-                let mut live = distances.iter().filter(|it| replicas.delay(*it.0, cx) < DOWN);
+                let mut live =
+                    distances.iter().filter(|it| replicas.state(*it.0, cx) != State::Down);
                 live.any(|(_, it)| it.reaches(unbatcher))
             };
             let onward = own.onward(|it| in_use.contains(it) && is_reached(it));

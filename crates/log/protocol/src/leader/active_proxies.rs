@@ -51,7 +51,7 @@ impl ActiveProxies {
             return;
         }
         let repairs = |id| timeouts::repair_delay(cx) * reaches.falls_short(id, cx).into();
-        let steady = all.iter().filter(|&&id| !reaches.stalls.is_unsteady(id, cx));
+        let steady = all.iter().filter(|&&id| !proxies.is_unsteady(id, cx));
         let judged =
             steady.filter_map(|&id| Some((proxies.usual_delay(id, cx)? + repairs(id), id)));
         let active = self.choose(judged.collect(), cx);

@@ -14,7 +14,6 @@ mod office;
 mod places;
 mod reach;
 mod relay;
-mod stalls;
 mod stopping;
 mod term;
 mod trim;
@@ -37,10 +36,9 @@ pub(crate) use self::term::WINDOW_SLOTS;
 use self::term::{Ask, Term};
 use self::trim::Checkpoints;
 use self::watch::{Delays, Watch};
-use crate::acceptor::FULL_DISK_DELAY;
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
-use crate::peers::{DOWN, Pool};
+use crate::peers::{Pool, State};
 use crate::wire::assignment::Assignment;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica};
@@ -160,8 +158,8 @@ impl Leader {
             ToLeader::DiskFull => self.checkpoints.on_disk_full(cx),
             ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit, disks } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
-                self.reaches.on_pong(from, sent, reach, &self.proxies, cx);
-                if backlog < FULL_DISK_DELAY {
+                self.reaches.on_pong(from, reach, &self.proxies, cx);
+                if State::is_up(backlog) {
                     self.disks = disks;
                 }
                 if let Some((ballot, _)) = working_on.filter(|_| is_in_transit) {
@@ -299,7 +297,7 @@ impl Leader {
         }
         let is_up = |node, role| match role {
             Role::Leader => node == cx.me || self.watch.standbys(cx).contains(&node),
-            _ => self.proxies.delay(node, cx) < DOWN,
+            _ => self.proxies.state(node, cx) != State::Down,
         };
         let holds_shard = |node| self.checkpoints.keeps_up(node, next, cx);
         let wins_dispute = |node| self.checkpoints.wins_dispute(node, next, cx);
@@ -408,7 +406,7 @@ impl Leader {
             self.passed_over_since = self.passed_over_since.or(Some(cx.now)).filter(|_| !is_fit);
             let is_last_resort = self.passed_over_since.is_some_and(|since| {
                 cx.now.since(since) > timeouts::last_resort_wait(self.proxies.best(cx).1, cx)
-                    && self.proxies.delay(proxy, cx) < FULL_DISK_DELAY
+                    && self.proxies.state(proxy, cx) == State::Up
             });
             if term.has_room() && (is_fit || is_last_resort) {
                 term.grant(proxy, *ask, self.progress, cx);

@@ -1,14 +1,12 @@
 //! Compares the proxy leaders by whether a batcher reaches each, by how many replicas it reaches, and by
-//! whether it [keeps stalling](super::stalls).
+//! whether it [keeps stalling](Pool::is_unsteady).
 //!
 //! A proxy cannot tell a cut link from a dead replica, but the leader can: another proxy reaches that
 //! replica. The result is only advice, and a proxy that reaches fewer still gets a slot when it asks.
 
 use std::collections::BTreeMap;
 
-use super::stalls::Stalls;
-use crate::acceptor::FULL_DISK_DELAY;
-use crate::peers::Pool;
+use crate::peers::{Pool, State};
 use crate::wire::message::{ProxyDistances, Reach};
 use crate::{Ballot, Context, NodeId, Time, timeouts};
 
@@ -16,14 +14,10 @@ use crate::{Ballot, Context, NodeId, Time, timeouts};
 pub(super) struct Reaches {
     /// What each proxy last reported, and when no usable proxy last reached more.
     proxies: BTreeMap<NodeId, (Reach, Time)>,
-    pub stalls: Stalls,
 }
 
 impl Reaches {
-    pub fn on_pong(&mut self, proxy: NodeId, sent: Time, reach: Reach, pool: &Pool, cx: &Context) {
-        if pool.spans_hosts() {
-            self.stalls.on_pong(proxy, sent, cx);
-        }
+    pub fn on_pong(&mut self, proxy: NodeId, reach: Reach, pool: &Pool, cx: &Context) {
         self.proxies.entry(proxy).or_insert((reach, cx.now)).0 = reach;
         if reach >= self.best(pool, cx) {
             self.proxies.insert(proxy, (reach, cx.now));
@@ -45,7 +39,7 @@ impl Reaches {
     /// The proxy for the leader's own slots.
     pub fn quickest(&self, pool: &Pool, cx: &Context) -> NodeId {
         let rank = |&proxy: &NodeId| {
-            (self.falls_short(proxy, cx), self.stalls.is_unsteady(proxy, cx), pool.delay(proxy, cx))
+            (self.falls_short(proxy, cx), pool.is_unsteady(proxy, cx), pool.delay(proxy, cx))
         };
         pool.fit(cx).min_by_key(rank).expect("the best is fit")
     }
@@ -54,10 +48,10 @@ impl Reaches {
         let mut distant = pool.distant(cx);
         let short = pool.near(cx).filter(|&proxy| self.falls_short(proxy, cx));
         // However slow the disks are, it must not pass for fit, which is within three times the best.
-        let voting = Some(pool.best(cx).1).filter(|&delay| delay * 4 < FULL_DISK_DELAY);
+        let voting = Some(pool.best(cx).1).filter(|&delay| State::is_up(delay * 4));
         let charge = timeouts::repair_delay(cx).max(voting.unwrap_or_default() * 4);
         distant.extend(short.map(|proxy| (proxy, charge)));
-        for (proxy, link) in pool.links(cx).filter(|&(it, _)| self.stalls.is_unsteady(it, cx)) {
+        for (proxy, link) in pool.links(cx).filter(|&(it, _)| pool.is_unsteady(it, cx)) {
             distant.retain(|&(other, _)| other != proxy);
             distant.push((proxy, link.max(charge).max(timeouts::lag_penalty(cx))));
         }

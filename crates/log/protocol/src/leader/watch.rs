@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use crate::peers::{DOWN, OUT_OF_REACH};
+use crate::peers::State;
 use crate::timeouts::{self, DURABILITY_REPORT, STANDBY_PING, standby_wait};
 use crate::wire::message::{LeaderReach, Message, Relay, ToLeader};
 use crate::{Context, NodeId, Role, Time};
@@ -35,12 +35,16 @@ pub(super) struct Delays {
 }
 
 impl Delays {
+    fn state(self) -> State {
+        State::of(self.now)
+    }
+
     /// Whether this node would clearly lead better than the `other`.
     fn outdoes(self, other: Delays, cx: &Context) -> bool {
         let is_much_quicker = other.now > self.now * 3 + timeouts::quicker_margin(cx);
         let is_clear =
             is_much_quicker || self.reach > other.reach || self.essentials() > other.essentials();
-        self.now < DOWN && is_clear && self.merit() > other.merit()
+        self.state() != State::Down && is_clear && self.merit() > other.merit()
     }
 
     /// Whether it would get requests, feed the shards, and trim the log. No speed makes up for those.
@@ -51,14 +55,19 @@ impl Delays {
     /// One order of all leader nodes. Invariant: no handover goes down in it, and one between equals
     /// lowers the usual delay. So while the nodes stay as they are, handovers come to an end.
     fn merit(self) -> impl Ord {
-        (self.now < OUT_OF_REACH, self.essentials(), Reverse(self.speed_class()), self.reach)
+        (
+            self.state() < State::OutOfReach,
+            self.essentials(),
+            Reverse(self.speed_class()),
+            self.reach,
+        )
     }
 
     /// Each class is about three times as slow as the last, so a much quicker node is in a lower one.
     fn speed_class(self) -> usize {
         let limits =
             iter::successors(Some(QUICKEST_CLASS), |&limit| Some(limit * 3 + QUICKEST_CLASS));
-        limits.take_while(|&limit| limit < self.now.min(DOWN)).count()
+        limits.take_while(|&limit| limit < self.now.min(State::Down.delay())).count()
     }
 
     /// About how much of its usual delay is due to stalls.
@@ -68,7 +77,7 @@ impl Delays {
 
     /// Whether the `other` could lead as well as this node, only more slowly.
     fn is_only_quicker_than(self, other: Delays) -> bool {
-        other.now < OUT_OF_REACH && other.essentials() >= self.essentials()
+        other.state() < State::OutOfReach && other.essentials() >= self.essentials()
     }
 
     /// For how long it must outdo the `other` before it leads. Replicas report seldom, so an edge in

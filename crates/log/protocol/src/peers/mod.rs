@@ -14,7 +14,9 @@
 
 mod average;
 mod distance;
+mod peer;
 mod stalls;
+mod state;
 #[cfg(test)]
 mod tests;
 
@@ -24,15 +26,13 @@ use smallvec::SmallVec;
 
 use self::average::Average;
 pub use self::distance::Distance;
+use self::peer::Peer;
 use self::stalls::Stalls;
-use crate::acceptor::FULL_DISK_DELAY;
+use self::state::DOWN;
+pub use self::state::OUT_OF_REACH;
+pub(crate) use self::state::State;
 use crate::wire::message::Message;
 use crate::{Context, NodeId, Role, Time, timeouts};
-
-/// The delay of a peer that has stopped answering.
-pub(crate) const DOWN: Duration = Duration::from_secs(3600);
-/// The distance over a link that is cut. A peer that reports it still counts as up.
-pub const OUT_OF_REACH: Duration = Duration::from_secs(DOWN.as_secs() / 2);
 
 /// Pings slow down by one step for each of this many links, so that their rate at a node is bounded.
 const LINKS_PER_PING_STEP: usize = 64;
@@ -70,30 +70,6 @@ pub struct Pool {
     own_lateness: Average,
     /// The same over a far shorter time.
     own_stalls: Stalls,
-}
-
-struct Peer {
-    id: NodeId,
-    /// The last two round trips, each with the backlog that the peer reported.
-    samples: [Duration; 2],
-    /// The last two round trips alone, the latest first.
-    round_trips: Option<[Duration; 2]>,
-    /// The distance that it last reported from itself to the nodes that it needs.
-    onward: Duration,
-    /// It has finished all that it was sent before this time.
-    finished_before: Time,
-    silent_since: Option<Time>,
-    link_down: bool,
-    is_remote: bool,
-    /// Whether the work that this pool gives it travels in bulky messages.
-    gets_bulk: bool,
-    /// Whether it has answered anything since the last ping.
-    has_answered: bool,
-    /// Of all its samples.
-    usual: Average,
-    stalls: Stalls,
-    /// Its share accrues here at each of its turns, and a piece of work costs one.
-    credit: f32,
 }
 
 fn ping_steps(links: usize) -> u32 {
@@ -181,7 +157,10 @@ impl Pool {
         let often = self.period_in_use(cx);
         // One lost ping must not be enough to give a peer up.
         let awaited = !self.is_settled
-            && self.peers.iter().any(|peer| peer.silent_since.is_some() && peer.delay(cx) < DOWN);
+            && self
+                .peers
+                .iter()
+                .any(|peer| peer.silent_since.is_some() && peer.state(cx) != State::Down);
         self.is_settled = !awaited && cx.has_many_members();
         let asked = self.repeated.unwrap_or(self.last_ping);
         let doubtful = awaited && cx.due(asked + often.min(timeouts::ping_repeat(cx)));
@@ -277,7 +256,8 @@ impl Pool {
             let is_far = peer.onward + peer.lag(cx) > timeouts::fitness_margin(cx);
             (peer.finished_before < long_ago || is_far) && !self.is_fit(peer.id, cx)
         };
-        let is_stuck = move |peer: &&Peer| peer.delay(cx) >= DOWN || has_room && is_behind(peer);
+        let is_stuck =
+            move |peer: &&Peer| peer.state(cx) == State::Down || has_room && is_behind(peer);
         self.peers.iter().filter(is_stuck).map(|peer| peer.id)
     }
 
@@ -290,12 +270,13 @@ impl Pool {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
         let sample = cx.now.since(sent).saturating_add(backlog).min(DOWN);
         // One that comes back may be far behind, however quick it was before it went.
-        peer.samples = [sample, if peer.delay(cx) < DOWN { peer.samples[0] } else { sample }];
+        peer.samples =
+            [sample, if peer.state(cx) != State::Down { peer.samples[0] } else { sample }];
         peer.usual.add(sample.min(timeouts::longest_counted_delay(cx)));
 
         let round_trip = cx.now.since(sent);
         let [last, before] = peer.round_trips.unwrap_or([round_trip; 2]);
-        peer.stalls.add(round_trip.saturating_sub(last.min(before)), cx);
+        peer.stalls.on_round_trip(round_trip, [last, before], cx);
         peer.round_trips = Some([round_trip, last]);
         peer.is_remote = from != cx.me;
         peer.silent_since = (sent < self.last_ping).then_some(self.last_ping);
@@ -344,6 +325,15 @@ impl Pool {
         self.peers.iter().find(|peer| peer.id == node).map_or(DOWN, |peer| peer.delay(cx))
     }
 
+    pub(crate) fn state(&self, node: NodeId, cx: &Context) -> State {
+        State::of(self.delay(node, cx))
+    }
+
+    /// The state of the quickest peer.
+    pub(crate) fn best_state(&self, cx: &Context) -> State {
+        State::of(self.best(cx).1)
+    }
+
     /// The delay that the last two pongs of `node` show, however long it has been silent since.
     pub(crate) fn last_delay(&self, node: NodeId) -> Duration {
         let peer = self.peers.iter().find(|peer| peer.id == node);
@@ -353,7 +343,7 @@ impl Pool {
     /// How long `node` last said that work waits there. Zero for a peer that refuses all work.
     pub fn backlog(&self, node: NodeId) -> Duration {
         let peer = self.peers.iter().find(|peer| peer.id == node);
-        peer.map(|peer| peer.samples[0]).filter(|&it| it < FULL_DISK_DELAY).unwrap_or_default()
+        peer.map(|peer| peer.samples[0]).filter(|&it| State::is_up(it)).unwrap_or_default()
     }
 
     /// The backlog that `node` last reported, without the round trip. [`DOWN`] if it is.
@@ -367,13 +357,13 @@ impl Pool {
     pub(crate) fn longest_backlog(&self, these: &[NodeId], cx: &Context) -> Duration {
         let is_heard = |it: &&Peer| these.contains(&it.id) && !it.is_silent(cx);
         let backlogs = self.peers.iter().filter(is_heard).map(Peer::reported_backlog);
-        backlogs.filter(|&it| it < FULL_DISK_DELAY).max().unwrap_or_default()
+        backlogs.filter(|&it| State::is_up(it)).max().unwrap_or_default()
     }
 
     /// The least backlog that any peer reports. Zero if they are all down or refuse all work.
     pub fn least_backlog(&self, cx: &Context) -> Duration {
         let least = self.peers.iter().map(|peer| self.reported_backlog(peer.id, cx)).min();
-        least.filter(|&it| it < FULL_DISK_DELAY).unwrap_or_default()
+        least.filter(|&it| State::is_up(it)).unwrap_or_default()
     }
 
     /// Each peer's distance without what it reports onwards. It is zero until it has been measured.
@@ -443,7 +433,7 @@ impl Pool {
     }
 
     pub fn is_down(&self, cx: &Context) -> bool {
-        self.best(cx).1 >= DOWN
+        self.best_state(cx) == State::Down
     }
 
     /// For how long no peer has answered a ping.
@@ -468,6 +458,19 @@ impl Pool {
         let mut waits: SmallVec<[_; 8]> = live.map(|peer| peer.stalls.mean_wait()).collect();
         let Some(last) = waits.len().checked_sub(1) else { return Duration::ZERO };
         stalls::allowance(*waits.select_nth_unstable(last / 2).1, cx)
+    }
+
+    /// Whether `node` keeps stalling for long. If most of those that answer seem to, it is this node that
+    /// stalls, or there is nothing better to be had.
+    ///
+    /// Between its stalls such a peer has no work, so it looks quicker than any that has a queue. Its
+    /// usual delay may be shorter than that queue too.
+    pub(crate) fn is_unsteady(&self, node: NodeId, cx: &Context) -> bool {
+        let heard =
+            self.peers.iter().filter(|it| it.round_trips.is_some() && it.stalls.is_fresh(cx));
+        self.spans_hosts
+            && self.peers.iter().any(|it| it.id == node && it.stalls.recur(cx))
+            && heard.clone().filter(|it| it.stalls.recur(cx)).count() * 2 <= heard.count()
     }
 
     /// How long this node's own stalls have lately made it wait, on average.
@@ -504,7 +507,7 @@ impl Pool {
     /// The mean delay of `node` over the last few seconds, if it is up and has been pinged enough.
     pub fn usual_delay(&self, node: NodeId, cx: &Context) -> Option<Duration> {
         let peer = self.peers.iter().find(|peer| peer.id == node)?;
-        peer.usual.get().filter(|_| peer.delay(cx) < DOWN)
+        peer.usual.get().filter(|_| peer.state(cx) != State::Down)
     }
 
     /// How long it usually takes this node to hear from the best of its peers, counted from when it
@@ -522,7 +525,7 @@ impl Pool {
     }
 
     fn usual_delays(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
-        let live = self.peers.iter().filter(|peer| peer.delay(cx) < DOWN);
+        let live = self.peers.iter().filter(|peer| peer.state(cx) != State::Down);
         live.filter_map(|peer| Some((peer.id, peer.usual.get()?)))
     }
 
@@ -608,68 +611,6 @@ impl Pool {
                 return peer.id;
             }
         }
-    }
-}
-
-impl Peer {
-    fn new(id: NodeId) -> Peer {
-        Peer {
-            id,
-            samples: [Duration::ZERO; 2],
-            round_trips: None,
-            onward: Duration::ZERO,
-            is_remote: false,
-            gets_bulk: true,
-            finished_before: Time::default(),
-            silent_since: None,
-            link_down: false,
-            has_answered: false,
-            usual: Average::default(),
-            stalls: Stalls::default(),
-            credit: 0.0,
-        }
-    }
-
-    fn silence(&self, cx: &Context) -> Duration {
-        self.silent_since.map_or(Duration::ZERO, |since| cx.now.since(since))
-    }
-
-    fn is_silent(&self, cx: &Context) -> bool {
-        self.silent_since.is_some_and(|since| cx.now.since(since) > timeouts::peer_silence(cx))
-    }
-
-    fn is_down(&self, cx: &Context) -> bool {
-        self.link_down || self.is_silent(cx)
-    }
-
-    fn reported_backlog(&self) -> Duration {
-        self.samples[0].saturating_sub(self.round_trips.unwrap_or_default()[0])
-    }
-
-    fn delay(&self, cx: &Context) -> Duration {
-        if self.is_down(cx) {
-            return DOWN;
-        }
-        // The better of two samples, so that one hiccup moves no traffic.
-        let usual = self.silence(cx).max(self.samples[0].min(self.samples[1])).max(self.onward);
-        match self.lag(cx) {
-            Duration::ZERO => usual,
-            // Enough to be unfit beside a peer with the same backlog, however slow the disks are.
-            lag => usual + lag + usual.min(lag * 10) * 2,
-        }
-    }
-
-    fn lag(&self, cx: &Context) -> Duration {
-        if self.gets_bulk && cx.lags(self.id) { timeouts::lag_penalty(cx) } else { Duration::ZERO }
-    }
-
-    fn distance(&self, cx: &Context) -> Duration {
-        OUT_OF_REACH.min(self.link(cx) + self.onward)
-    }
-
-    fn link(&self, cx: &Context) -> Duration {
-        let [last, before] = self.round_trips.unwrap_or_default();
-        if self.is_down(cx) { OUT_OF_REACH } else { last.min(before) + self.lag(cx) }
     }
 }
 

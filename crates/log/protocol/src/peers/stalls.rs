@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::{Context, Time};
+use crate::{Context, Time, timeouts};
 
 /// The mean covers about this many times the configured patience.
 const MEMORY_IN_PATIENCES: u32 = 5;
@@ -22,9 +22,29 @@ const MOST_PATIENCES_ALLOWED: u32 = 3;
 pub(super) struct Stalls {
     mean_wait: Duration,
     sampled: Time,
+    /// When the last two long stalls ended, the latest first.
+    long: [Option<Time>; 2],
 }
 
 impl Stalls {
+    /// Takes a peer's latest round trip, and the `last` and the one `before` that.
+    pub fn on_round_trip(&mut self, latest: Duration, [last, before]: [Duration; 2], cx: &Context) {
+        if latest > last + timeouts::longest_counted_delay(cx) {
+            self.long = [Some(cx.now), self.long[0]];
+        }
+        self.add(latest.saturating_sub(last.min(before)), cx);
+    }
+
+    /// Whether there have lately been two long stalls.
+    pub fn recur(self, cx: &Context) -> bool {
+        self.long[1].is_some_and(|at| cx.now.since(at) < timeouts::stall_memory(cx))
+    }
+
+    /// Whether it has had a sample within that time.
+    pub fn is_fresh(self, cx: &Context) -> bool {
+        cx.now.since(self.sampled) < timeouts::stall_memory(cx)
+    }
+
     /// A stall of more than one patience counts as one, so that an outage is soon forgotten.
     pub fn add(&mut self, wait: Duration, cx: &Context) {
         let longest = cx.settings.patience;

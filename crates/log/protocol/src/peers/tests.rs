@@ -136,3 +136,27 @@ fn the_stall_time_follows_the_median_peer_up_to_a_limit_and_disregards_distance_
     assert!((140..160).contains(&stall_time_ms([calm, stalling, frozen])));
     assert_eq!(stall_time_ms([frozen; 3]), 300);
 }
+
+/// Takes each proxy's successive round trips, and returns those that are then unsteady.
+fn unsteady_after(round_trips_ms: &[[u64; 5]]) -> Vec<u32> {
+    let mut cx = crate::testing::proxies(3);
+    let mut pool = Pool::new((1..=3).map(NodeId), 1, &cx);
+    for turn in 0..5 {
+        cx.now = cx.now + Duration::from_millis(300);
+        for (proxy, all) in (1..).map(NodeId).zip(round_trips_ms) {
+            let sent = cx.now.before(Duration::from_millis(all[turn]));
+            pool.on_pong(proxy, sent, Duration::ZERO, &mut cx);
+        }
+    }
+    (1..=3).filter(|&proxy| pool.is_unsteady(NodeId(proxy), &cx)).collect()
+}
+
+const STALLING: [u64; 5] = [1, 130, 1, 130, 1];
+
+#[test]
+fn a_proxy_is_unsteady_only_if_it_keeps_stalling_and_enough_others_do_not() {
+    assert_eq!(unsteady_after(&[[1; 5], STALLING]), [2]);
+    assert!(unsteady_after(&[[1; 5], STALLING, STALLING]).is_empty());
+    let [once, slow, queueing] = [[1, 130, 1, 1, 1], [1, 90, 95, 90, 99], [1, 40, 80, 120, 160]];
+    assert!([once, slow, queueing].iter().all(|&it| unsteady_after(&[[1; 5], it]).is_empty()));
+}

@@ -5,8 +5,7 @@ use std::time::Duration;
 use gridlog_flow::RetryBudget;
 use smallvec::SmallVec;
 
-use crate::acceptor::FULL_DISK_DELAY;
-use crate::peers::{self, DOWN, Pool};
+use crate::peers::{self, Pool, State};
 use crate::{Context, NodeId, timeouts};
 
 pub(super) struct Columns {
@@ -92,17 +91,17 @@ impl Columns {
         let columns = 0..cx.membership.grid.columns.len();
         let reported = |node| self.pool.reported_backlog(node, cx);
         let least = columns.map(|column| of_write_quorum(column, reported, cx)).min();
-        least.filter(|&it| it < FULL_DISK_DELAY).unwrap_or_default()
+        least.filter(|&it| State::is_up(it)).unwrap_or_default()
     }
 
     /// Whether too few of its acceptors are up, or have room on their disks, to make a write quorum.
     pub fn is_down(&self, column: usize, cx: &Context) -> bool {
-        self.delay(column, cx) >= FULL_DISK_DELAY
+        !State::is_up(self.delay(column, cx))
     }
 
     /// Whether no column has a write quorum with room on its disks.
     pub fn are_full(&self, cx: &Context) -> bool {
-        (FULL_DISK_DELAY..DOWN).contains(&self.quickest(cx))
+        matches!(State::of(self.quickest(cx)), State::Full | State::OutOfReach)
     }
 
     /// Whether every write quorum is behind a link that loses or delays large messages.
