@@ -49,6 +49,19 @@ and a slot is at most a quarter of a window of 24 quanta. That limit now rises w
 
 The last row's changes gained nothing that showed in the simulator.
 
+**Real machines showed a cost.** Fifteen of them ran 400,000 a second, with 30% of stalls added to every host and one shard at its capacity. The old build refused 3 and 8%, with medians of 143 and 244 ms.
+With the stall time, 0 and 0.6% were refused, but the medians were 2.0 and 0.86 s. The wider window had become a standing queue, and the clients, with 64 requests in flight each, kept the rest of the backlog.
+Our claim that an overload is unchanged had held only for calm machines. So the least backlog of the last 200 to 400 ms is now taken off the stall time, eightfold.
+
+| `--stalls overload`, the three seeds of six whose lanes are narrowest | Median, ms | Answered, % |
+| --- | --- | --- |
+| No stall time in the windows | 169, 177, 173 | 68, 62, 67 |
+| The whole stall time | 314, 336, 327 | 80, 73, 86 |
+| Less four times the best peer's standing queue | 228, 298, 266 | 76, 70, 83 |
+| Less eight times the median peer's, which was chosen | 193, 224, 210 | 73, 66, 78 |
+
+The storm lost no request in 12 seeds with that rule. It is a trade between delay and goodput, and does less where the log's links are narrowest: 255 ms, against 336 and 149. It has not run on real machines.
+
 **Following the `Q`-th best replica lost, and was left out.** A batcher counts a write as finished once every replica that keeps up has finished it. A review proposed the `Q`-th best, where `Q` is the number of copies that trimming needs.
 
 | A write is finished at | Seeds of 200 that miss the promise of flow control |
@@ -96,3 +109,16 @@ Nor should lag alone slow anything: a replica that is being rebuilt is minutes b
 5. Votes, aborts and renewals of sessions never enter that flow. A batcher cannot tell a lease's renewal from another write, so the state machine's gate would have to say.
 
 That is three new messages in format 6 and a new hook for state machines, and nobody has reviewed it. The simulator's lasting faults with small disks are the place to test it.
+
+## One judge of peers: a first step
+
+The leader's own history of each proxy's round trips is gone, and `peers/peer.rs` is the one record that a pool keeps of a peer. The roles ask for a `State`, where they compared delays with 900, 1,800 and 3,600 s.
+The pongs still carry those delays. `marks`, `congestion`, `batcher/home`, `fan_out/deliveries` and the node's heartbeats still judge by themselves. `timeouts` had 131 functions, and has 133: one went and three came.
+
+## What stands in the way
+
+- Beside four severe hosts the simulated p99 was 1.16 times that in mild weather, on average, in 14 seeds of 18. In the other four it was about twice, which we did not trace.
+- A simulated storm still costs about one ballot in 10 s. Over a third are handovers, and we take most of the rest for ticks and relayed slots at a stalled proxy. The leader knows a tick's value, and could give it to a second proxy in the same ballot.
+- `gridlog-sim --service` misses 14 of its 200 seeds, which is its test's limit. In the seven that we looked at, the disks are narrowest. We did not show whether the rise from 10 is noise.
+- `dear-packets-stop-writes` still shows, with 59% answered. `catching-up-delays-recovery` and `many-batchers-overdraw-a-window` have no stalls in them, so nothing here touches their causes.
+- Not measured: the drill's other scenarios after these changes, the layout of large servers, and a flooding tenant in a storm. The drill's `--delay-ms` ran only once, on an overloaded machine.

@@ -68,8 +68,9 @@ pub use servers::simulate_servers;
 pub use service::{
     Conditions, Growth, Size, Summary, measure_growth, measure_heaps, simulate_absent_replica,
     simulate_catching_up, simulate_collapse, simulate_drill, simulate_service,
-    simulate_severe_hosts, simulate_severe_leader, simulate_starvation, simulate_starved_leader,
-    simulate_starved_leader_in_overload, simulate_storm,
+    simulate_severe_hosts, simulate_severe_leader, simulate_stalls_in_overload,
+    simulate_starvation, simulate_starved_leader, simulate_starved_leader_in_overload,
+    simulate_storm,
 };
 pub use stutter::{Stutter, simulate_stutter};
 pub use tree::simulate_tree;

@@ -4,7 +4,7 @@ use std::thread;
 
 use gridlog_sim::{
     Campaign, Failed, Promise, Simulation, run_seeds, simulate_severe_hosts,
-    simulate_severe_leader, simulate_storm,
+    simulate_severe_leader, simulate_stalls_in_overload, simulate_storm,
 };
 
 /// A seed may miss its aim for service, and no other promise.
@@ -35,4 +35,15 @@ fn in_most_clusters_a_few_severe_hosts_add_little_to_the_others_p99() {
 fn in_most_clusters_a_severe_leader_hands_over_within_a_second() {
     let campaign = run(simulate_severe_leader, 18);
     assert!(campaign.failed.len() <= 6, "{campaign}");
+}
+
+#[test]
+fn an_overload_of_stalling_hosts_is_refused_and_not_queued() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(simulate_stalls_in_overload, 0..6, threads, |_| {});
+    assert!(
+        campaign.failed.iter().all(|it| it.violation.promise == Promise::Overload),
+        "{campaign}"
+    );
+    assert!(campaign.failed.len() <= 2, "{campaign}");
 }

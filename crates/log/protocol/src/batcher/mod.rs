@@ -208,7 +208,8 @@ impl Batcher {
                 self.writes.proxies.set_onward(from, onward);
                 self.writes.proxies.on_pong(from, sent, backlog, cx);
                 self.admission.on_grant(Resource::Log, from, grant);
-                let trip = self.writes.proxies.round_trip() + self.writes.proxies.stall_time(cx);
+                let trip =
+                    self.writes.proxies.round_trip() + self.writes.proxies.room_for_stalls(cx);
                 let transit = Transit { of_read: trip, of_write: trip };
                 self.admission.obey(Resource::Log, self.writes.proxies_in_use(cx), transit);
                 self.writes.horizon = self.admission.round_trip(Resource::Log);

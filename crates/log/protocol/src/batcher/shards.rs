@@ -454,7 +454,8 @@ impl Shards {
         admission.on_grant(Resource::Shard(id), from, grant);
         admission.on_reads_done(id, from, sent, &unfinished);
         admission.on_writes_done(id, replicas.finished_before(cx).before(before.of_write));
-        let news = replicas.round_trip() + replicas.stall_time(cx) + replicas.hurried_period(cx);
+        let news =
+            replicas.round_trip() + replicas.room_for_stalls(cx) + replicas.hurried_period(cx);
         let transit = Transit { of_read: before.of_read + news, of_write: before.of_write + news };
         admission.obey(Resource::Shard(id), replicas.keeping_up(cx), transit);
     }

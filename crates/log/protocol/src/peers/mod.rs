@@ -16,6 +16,7 @@ mod average;
 mod distance;
 mod peer;
 mod stalls;
+mod standing_queue;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -46,6 +47,9 @@ const MOST_PING_STRETCH: u32 = 4;
 /// A peer that is usually this much later than the best gets half as much work. Where delays are
 /// long, a quarter of the best delay takes its place.
 const LATENESS_FOR_HALF_SHARE: Duration = Duration::from_micros(500);
+
+/// A standing queue takes this many times its length from the room for stalls.
+const ROOM_LOST_IN_STANDING_QUEUES: u32 = 8;
 
 pub struct Pool {
     peers: Vec<Peer>,
@@ -276,6 +280,7 @@ impl Pool {
 
         let round_trip = cx.now.since(sent);
         let [last, before] = peer.round_trips.unwrap_or([round_trip; 2]);
+        peer.standing_queue.add(backlog, cx);
         peer.stalls.on_round_trip(round_trip, [last, before], cx);
         peer.round_trips = Some([round_trip, last]);
         peer.is_remote = from != cx.me;
@@ -458,6 +463,17 @@ impl Pool {
         let mut waits: SmallVec<[_; 8]> = live.map(|peer| peer.stalls.mean_wait()).collect();
         let Some(last) = waits.len().checked_sub(1) else { return Duration::ZERO };
         stalls::allowance(*waits.select_nth_unstable(last / 2).1, cx)
+    }
+
+    /// The part of the [stall time](Self::stall_time) that is added to windows. An overload would fill it
+    /// with a queue, and be served late instead of being refused. So a queue that stands at the median
+    /// peer takes it away again.
+    pub fn room_for_stalls(&self, cx: &Context) -> Duration {
+        let live = self.peers.iter().filter(|peer| peer.state(cx) == State::Up);
+        let mut queues: SmallVec<[_; 8]> = live.map(|peer| peer.standing_queue.get()).collect();
+        queues.sort_unstable();
+        let standing = queues.get(queues.len() / 2).copied().unwrap_or_default();
+        self.stall_time(cx).saturating_sub(standing.saturating_mul(ROOM_LOST_IN_STANDING_QUEUES))
     }
 
     /// Whether `node` keeps stalling for long. If most of those that answer seem to, it is this node that

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::average::Average;
 use super::stalls::Stalls;
+use super::standing_queue::StandingQueue;
 use super::state::{DOWN, OUT_OF_REACH, State};
 use crate::{Context, NodeId, Time, timeouts};
 
@@ -27,6 +28,7 @@ pub(super) struct Peer {
     /// Of all its samples.
     pub usual: Average,
     pub stalls: Stalls,
+    pub standing_queue: StandingQueue,
     /// Its share accrues here at each of its turns, and a piece of work costs one.
     pub credit: f32,
 }
@@ -46,6 +48,7 @@ impl Peer {
             has_answered: false,
             usual: Average::default(),
             stalls: Stalls::default(),
+            standing_queue: StandingQueue::default(),
             credit: 0.0,
         }
     }

@@ -39,7 +39,9 @@ pub use self::meter::{Resource, Summary};
 use self::oracles::Standard;
 use self::processors::Processors;
 use self::rough_network::RoughNetwork;
-pub use self::stalls::{simulate_severe_hosts, simulate_severe_leader, simulate_storm};
+pub use self::stalls::{
+    simulate_severe_hosts, simulate_severe_leader, simulate_stalls_in_overload, simulate_storm,
+};
 pub use self::starvation::{
     Starvation, simulate_starvation, simulate_starved_leader, simulate_starved_leader_in_overload,
 };

@@ -16,12 +16,15 @@ use crate::world::Run;
 
 const MILD: Climate = Climate { share: 0.05, stalls_ms: [1.0, 20.0] };
 const SEVERE: Climate = Climate { share: 0.6, stalls_ms: [1.0, 100.0] };
+const ROUGH: Climate = Climate { share: 0.33, stalls_ms: [5.0, 100.0] };
 const STORMY: Climate = Climate { share: 0.5, stalls_ms: [5.0, 100.0] };
 const SEVERE_IN_A_STORM: Climate = Climate { share: 0.75, stalls_ms: [5.0, 200.0] };
 
 /// The share of the calm capacity that is offered. A storm takes half of every host and most of one
 /// replica in three, so the hosts are then about three quarters full.
 const LOAD: f64 = 0.25;
+/// What an overload may add to the median.
+const MOST_ADDED: Duration = Duration::from_millis(200);
 const JUDGED: Duration = Duration::from_secs(10);
 /// The ranks of the frontends that are judged. The first sidecar may be a victim.
 const CALM_FRONTENDS: std::ops::Range<usize> = 1..SIDECARS;
@@ -66,6 +69,25 @@ pub fn simulate_storm(seed: u64, trace: bool) -> Result<Run, Violation> {
     trial.world.env.count("ballots_in_storms", ballots);
     trial.world.env.count("median_ms_in_storms", calm.p50.as_millis() as u64);
     Ok(trial.finish("storm_judged"))
+}
+
+/// All hosts lose a third of their time, and are offered what they could carry without that. The excess
+/// must be refused, so that the rest does not wait much longer than it does at a light load.
+pub fn simulate_stalls_in_overload(seed: u64, trace: bool) -> Result<Run, Violation> {
+    let mut trial = loaded(seed, trace)?;
+    let usual = blow(ROUGH, (&[], ROUGH), &mut trial)?.calm;
+    trial.offer(0, 1.0);
+    let calm = blow(ROUGH, (&[], ROUGH), &mut trial)?.calm;
+    let added = calm.p50.saturating_sub(usual.p50);
+    require!(
+        Overload,
+        added <= MOST_ADDED,
+        "the median rose from {:.1?} to {:.1?}",
+        usual.p50,
+        calm.p50
+    );
+    trial.world.env.count("median_ms_in_overloads", calm.p50.as_millis() as u64);
+    Ok(trial.finish("stalls_in_overload_judged"))
 }
 
 /// In mild weather the same four hosts stall severely. That may add at most half to the others' p99.
