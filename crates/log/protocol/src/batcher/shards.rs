@@ -8,7 +8,7 @@ use gridlog_flow::{Cost, RetryBudget, Shares};
 use super::admission::{Admission, Resource, Transit};
 use super::fan_in::FanIn;
 use super::home::{Home, Rank};
-use crate::peers::{DOWN, Distance, OUT_OF_REACH, Pool, keeps_up};
+use crate::peers::{Distance, OUT_OF_REACH, Pool, State, keeps_up};
 
 use crate::wire::builder::MAX_COPIES_BYTES;
 use crate::wire::frontend::Refusal;
@@ -328,7 +328,7 @@ impl Shards {
         // Batchers that have tried none begin at different shards.
         let first = ShardId((cx.me.0 as usize % self.shards.len()) as u16);
         let (is_down, .., id) = ranked.min_by_key(|&(is_down, is_untried, delay, id)| {
-            (is_down, delay >= DOWN, is_untried, delay, is_untried && id < first)
+            (is_down, State::of(delay) == State::Down, is_untried, delay, is_untried && id < first)
         })?;
         self.pick(id, cx).filter(|_| !is_down)
     }
@@ -418,7 +418,8 @@ impl Shards {
         for (&replica, own) in &*distances {
             // An unbatcher that no replica reaches is no ground for a choice, and any client can name one.
             let is_reached = |unbatcher| {
-                let mut live = distances.iter().filter(|it| replicas.delay(*it.0, cx) < DOWN);
+                let mut live =
+                    distances.iter().filter(|it| replicas.state(*it.0, cx) != State::Down);
                 live.any(|(_, it)| it.reaches(unbatcher))
             };
             let onward = own.onward(|it| in_use.contains(it) && is_reached(it));
@@ -453,7 +454,8 @@ impl Shards {
         admission.on_grant(Resource::Shard(id), from, grant);
         admission.on_reads_done(id, from, sent, &unfinished);
         admission.on_writes_done(id, replicas.finished_before(cx).before(before.of_write));
-        let news = replicas.round_trip() + replicas.stall_time(cx) + replicas.hurried_period(cx);
+        let news =
+            replicas.round_trip() + replicas.room_for_stalls(cx) + replicas.hurried_period(cx);
         let transit = Transit { of_read: before.of_read + news, of_write: before.of_write + news };
         admission.obey(Resource::Shard(id), replicas.keeping_up(cx), transit);
     }
