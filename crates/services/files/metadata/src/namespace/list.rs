@@ -13,8 +13,8 @@ use super::Namespace;
 use super::command::{Command, Refusal};
 use super::old_versions::View;
 use crate::api::{
-    Answer, COUNTED_PAGES, Entry, FullEntry, ListedRange, MAX_PAGE_ENTRIES, Op, ROOT_PARTITION,
-    Redirect, Reply, Wanted,
+    Answer, COUNTED_PAGES, FullEntry, ListedRange, MAX_PAGE_ENTRIES, Op, ROOT_PARTITION, Redirect,
+    Reply, Wanted,
 };
 use crate::layout::NameRange;
 use crate::store::{DirectoryId, Packed};
@@ -94,8 +94,13 @@ impl Namespace {
         Ok(range.and_then(|range| range.end))
     }
 
-    /// This partition's part of a page, if the query is for one and it knows the directory to be split.
-    pub(super) fn page_part(&self, log_ms: u64, query: Command<'_>) -> Option<Reply> {
+    /// Appends this partition's part of a page, if the query is for one and it knows the directory to be split.
+    pub(super) fn append_page_part(
+        &self,
+        log_ms: u64,
+        query: Command<'_>,
+        result: &mut Vec<u8>,
+    ) -> Option<()> {
         let (after, limit, wanted) = match query.op {
             Op::List { after, limit, .. } | Op::ListFull { after, limit, .. } => {
                 (after, limit, None)
@@ -115,34 +120,61 @@ impl Namespace {
                 && !matches!(wanted, Some(Wanted::RangesBefore(name)) if range.start >= name)
         };
         let ranges = self.split(directory)?.row.ranges.iter().filter(is_wanted);
-        Some(if wanted == Some(Wanted::Counts) {
+        if wanted == Some(Wanted::Counts) {
             let count = |count: &mut usize, name: &[u8], packed: Packed<'_>| {
                 let places = if is_full { full_entry(name, packed, view).places(limit) } else { 1 };
                 *count += places;
                 places
             };
-            Reply::PageCounts(gather(tree, ranges, after, COUNTED_PAGES * most, count))
+            codec::append(
+                &Reply::PageCounts(gather(tree, ranges, after, COUNTED_PAGES * most, count)),
+                result,
+            );
         } else if is_full {
-            Reply::FullPagePart(gather(tree, ranges, after, most, list_full(view, limit)))
+            codec::append(
+                &Reply::FullPagePart(gather(tree, ranges, after, most, list_full(view, limit))),
+                result,
+            );
         } else {
-            let list = |entries: &mut Vec<Entry>, name: &[u8], packed: Packed<'_>| {
-                entries.push(entry(name, packed, view));
+            let list = |entries: &mut EncodedEntries, name: &[u8], packed: Packed<'_>| {
+                codec::append(serde_bytes::Bytes::new(name), &mut entries.bytes);
+                // A part has always had the present layout, which a record of format 3 lacks.
+                match packed.is_format_3() {
+                    true => codec::append(&view.attributes(packed), &mut entries.bytes),
+                    false => view.append_attributes(packed, &mut entries.bytes),
+                }
+                entries.count += 1;
                 1
             };
-            Reply::PagePart(gather(tree, ranges, after, most, list))
-        })
+            append_encoded_part(&gather(tree, ranges, after, most, list), result);
+        }
+        Some(())
     }
 }
 
-fn entry(name: &[u8], packed: Packed<'_>, view: &View<'_>) -> Entry {
-    let name = str::from_utf8(name).expect("names are checked before they are kept");
-    Entry { name: name.into(), attributes: view.attributes(packed) }
+/// The encodings of some [entries](crate::api::Entry). Most are copied from the store, which takes a tenth of
+/// the time that decoding and encoding them would.
+#[derive(Default)]
+struct EncodedEntries {
+    count: usize,
+    bytes: Vec<u8>,
+}
+
+/// Appends the [`Reply::PagePart`] that has these ranges.
+fn append_encoded_part(ranges: &[ListedRange<EncodedEntries>], result: &mut Vec<u8>) {
+    codec::append(&Reply::PagePart(Vec::new()), result);
+    result.pop().expect("it ends in its count of ranges");
+    codec::append(&ranges.len(), result);
+    for ListedRange { start, end, entries } in ranges {
+        codec::append(&(start, end, entries.count), result);
+        result.extend_from_slice(&entries.bytes);
+    }
 }
 
 fn full_entry(name: &[u8], packed: Packed<'_>, view: &View<'_>) -> FullEntry {
-    let Entry { name, attributes } = entry(name, packed, view);
+    let name = str::from_utf8(name).expect("names are checked before they are kept");
     let details = codec::decode(packed.details()).expect("only sound details are stored");
-    FullEntry { name, attributes, details }
+    FullEntry { name: name.into(), attributes: view.attributes(packed), details }
 }
 
 /// What [`gather`] needs to list the entries of a full page.
