@@ -54,3 +54,42 @@ Some rename is nearly always open, so every write looked for its key among about
 
 The filter keeps what the prototype's pairs gained on locks, and has none of their faults, because it decides nothing. A transaction is in the lock queue as before, with its share, its checksum and its snapshot.
 Its locks are sorted only when the filter cannot rule out a conflict. A first form flipped one of a mark's four bits to tell "above" from "below", and raised false alarms for 8% of writes. With another word for that it is 0.14%.
+
+The review of the filter found that one altered bit hid a lock, and that the write was answered before the filter's checksum was next looked at. Each word is now kept twice, and either copy counts.
+Allowing one missing bit of six would by calculation have raised eight times as many false alarms. It also found that the sum of words missed two bits of a byte that two chunks cover. The test for that existed, and had not been run.
+
+## The allowance of small transactions
+
+A rename draws 4.4 KB on an allowance that is renewed once a second. A replica with a limit of 1 GiB or more reported none, so the allowance was 64 MiB, or 14,000 renames a second. The peak has 53,000.
+Each of the others entered the ledger on every lane, and took an abort record to leave it: 12,431 records for 5,077 transactions in the benchmark.
+
+In format 6 a shard that has drawn 32 MiB reports its limits, and once all its replicas have, the allowance is a sixteenth of the smallest, up to 1 GiB. That is the share that a small shard has always had.
+The same run then logs 10,221 records. Reporting every limit from the start was simpler, but would have turned on the pacing of imports for every cluster.
+
+## Each step
+
+Instructions are by callgrind, for each write of the mix with its share of renames and logged reads, and for each read.
+
+| | A write | A read | What else |
+| --- | --- | --- | --- |
+| At the start | 19,940 | 4,210 | The longest round of a lane took 11.5 ms |
+| Heads and answers without the general codec, a compact list to select from, a lone result inline, sessions prefetched, the sum of words | 18,770 | 3,880 | A write took 11 and 17% less time in two runs |
+| The filter, and the running sum | About 18,470 | 3,880 | 7% less again in one run, and nothing in another. The longest round took 4.6 ms |
+| Prefetching without waiting, the allowance, and [the store's first steps](a-write-at-a-third.md) | 15,300 | 3,250 | These were not measured apart |
+
+The machine's load was between 40 and 160 on 32 cores, so times moved by a fifth between runs. Old and new ran at the same moment, on neighbouring cores.
+
+## Flags of the build
+
+These are of the benchmark, for the whole mix, after the filter and the running sum.
+
+| | Instructions | Time, in two runs | The build |
+| --- | --- | --- | --- |
+| `cargo build --release` | 1 | 1 | |
+| Fat link-time optimization and one code unit | 0.98 | 0.97, 0.85 | Mostly on one core. With counters for a profile it took 13 minutes on the busy machine |
+| The same for x86-64-v3, with a profile | 0.81 | 0.96, 0.75 | |
+
+So the plain build stays as it is, and `scripts/optimize.sh` adds only x86-64-v3 to the profile. The profile here came from the same workload with another seed, which flatters it. The processor's level was not measured by itself.
+
+A check of the processor in `main` could itself use the newer instructions, and the standard macro for it is a constant in such a build. The GNU linker can mark the level in the program, and the C library then refuses
+to start it. Under an emulator, a Nehalem printed `CPU ISA level is lower than required` and a Haswell ran it.
