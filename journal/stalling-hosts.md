@@ -118,7 +118,9 @@ The pongs still carry those delays. `marks`, `congestion`, `batcher/home`, `fan_
 ## What stands in the way
 
 - Beside four severe hosts the simulated p99 was 1.16 times that in mild weather, on average, in 14 seeds of 18. In the other four it was about twice, which we did not trace.
-- A simulated storm still costs about one ballot in 10 s. Over a third are handovers, and we take most of the rest for ticks and relayed slots at a stalled proxy. The leader knows a tick's value, and could give it to a second proxy in the same ballot.
+- A simulated storm still costs 0.6 to 1 ballots in 10 s. Over a third are handovers, and we take most of the rest for ticks and relayed slots at a stalled proxy. The leader knows a tick's value, and could give it to a second proxy in the same ballot.
 - `gridlog-sim --service` misses 14 of its 200 seeds, which is its test's limit. In the seven that we looked at, the disks are narrowest. We did not show whether the rise from 10 is noise.
 - `dear-packets-stop-writes` still shows, with 59% answered. `catching-up-delays-recovery` and `many-batchers-overdraw-a-window` have no stalls in them, so nothing here touches their causes.
-- Not measured: the drill's other scenarios after these changes, the layout of large servers, and a flooding tenant in a storm. The drill's `--delay-ms` ran only once, on an overloaded machine.
+- **The drill's aims for the p99 are not shown.** It ran once more, before the rule for standing queues, while compilers filled the machine and its own cores. Even mild weather then had a p99 of 58/66 ms, where the study had 26/19.
+  Beside a severe replica it was 77/176, beside four severe hosts 119/134, and beside a severe leader 244/220 with one ballot. Two storms refused 0.2% and nothing, with 2 ballots and 1. That needs repeating on quiet cores.
+- Not measured: the drill's recovery from an overload, the layout of large servers, and a flooding tenant in a storm. The drill's `--delay-ms` ran only once, on an overloaded machine.
