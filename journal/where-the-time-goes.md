@@ -65,3 +65,8 @@ The lanes took 36 cores and the replicas' other threads 15, the log 6, the sidec
 So the order of work is the clients' failover, the window and the handover, and then the cost of a request at the frontends. The lanes matter on one machine, but did not here.
 
 The cluster cost 174 core-hours.
+
+## After the speed work
+
+The question, written before the machines were borrowed again: **with the clients' new failover, the window that allows for stalls, the new handover and the cheaper lanes, do the same 36 servers carry the peak, and what is next in the way?**
+The layout and the scripts are the same. Fifteen machines [could not answer it](window-on-real-machines.md).
