@@ -29,7 +29,7 @@ impl Snapshot {
         page.gauge("epoch", "The latest membership that the node knows of.", status.epoch.0)?;
         page.gauge("log_format", "The log's format in that membership.", status.format.0)?;
         for (note, &count) in &status.counts {
-            page.counter(note, &format!("Count of {}.", note.replace('_', " ")), count)?;
+            page.note(note, count)?;
         }
         status.latencies.iter().try_for_each(|(stage, times)| page.latency(stage, times))?;
         if let Some(limit) = self.state_limit_bytes.filter(|_| status.replica.is_some()) {
@@ -92,6 +92,16 @@ impl Page<'_> {
             ("network_dropped_callers", "Callers turned away or cut off.", traffic.callers_dropped),
         ];
         counters.into_iter().try_for_each(|(name, help, count)| self.counter(name, help, count))
+    }
+
+    /// A time is given in seconds, which is the base unit of Prometheus.
+    fn note(&mut self, name: &str, count: u64) -> fmt::Result {
+        let Some(name) = name.strip_suffix("_microseconds") else {
+            return self.counter(name, &format!("Count of {}.", name.replace('_', " ")), count);
+        };
+        let help = format!("Working time of the {}.", name.replace('_', " "));
+        let seconds = ConstCounter::new(count as f64 / 1e6);
+        self.metric(&format!("gridlog_{name}_seconds"), &help, seconds)
     }
 
     fn process(&mut self, process: &ProcessStatus) -> fmt::Result {
