@@ -71,6 +71,10 @@ A test of the replica now shows both halves. With the default floor the bound is
 **The simulator** runs two archivers and a pruner on one store, which fails each at a random request. The first write that fails takes effect. It copies the store at random moments, and restores a slot of a window
 against the oracle, with a bias to the ends. It has a world of its own, so that no existing seed changes. It does not cover a log that begins again, a change of format or `--at` with a time.
 
+Of the twelve planted bugs, ten fail within 30 seeds, which all pass without a bug. The other two **have not been shown to be caught**, and `run.py` has not been run on any of them.
+`archive-compares-a-followers-hash` passed those 30 seeds, and `run.py` takes 200. If it passes those too, it needs a test that restores a slot during a move. `prune-counts-from-now` concerns times, which the simulator does not cover.
+The replica's two planted bugs for the archive were not tried either.
+
 **MinIO** is the real server, from conda-forge. Debian has only Ceph's gateway, which needs a whole Ceph cluster.
 
 Still open: a base from a replica whose divergence nobody has found yet is believed, if the restored slot is so near that no agreed hash lies between them.

@@ -36,6 +36,8 @@ That fits the field in which an undelete has its expiry, so no vote changed its 
 
 The metrics of the trash and the dead files come from a command, and not from the replicas, since a volume's parts are on several shards. It asks each holder of each volume once.
 
+The namespace's tests of revivals catch all seven planted bugs. The fault cases passed 60 of 60 runs, but their controls were not run.
+
 ## Measured
 
 All on two cores of a busy machine, which also ran the cluster of one shard with one replica, and with the development profile. Each is one run unless two are given.
