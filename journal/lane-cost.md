@@ -66,6 +66,13 @@ Each of the others entered the ledger on every lane, and took an abort record to
 In format 6 a shard that has drawn 32 MiB reports its limits, and once all its replicas have, the allowance is a sixteenth of the smallest, up to 1 GiB. That is the share that a small shard has always had.
 The same run then logs 10,221 records. Reporting every limit from the start was simpler, but would have turned on the pacing of imports for every cluster.
 
+## Parts of pages
+
+A list of a split directory is a logged read, so the lanes' writes pay for it. Each owner decoded its entries and encoded them again, which was a tenth of the writes' instructions on the replica that answers.
+They are now copied, as those of other lists are. The first form also copied records of format 3 in their own layout, and five tests showed that the bytes had changed.
+
+Two smaller tries were taken back. Looking a split directory up before its neighbours saved 370 instructions of a crossing rename, and one climb for a reservation 130.
+
 ## Each step
 
 Instructions are by callgrind, for each write of the mix with its share of renames and logged reads, and for each read.
@@ -76,8 +83,11 @@ Instructions are by callgrind, for each write of the mix with its share of renam
 | Heads and answers without the general codec, a compact list to select from, a lone result inline, sessions prefetched, the sum of words | 18,770 | 3,880 | A write took 11 and 17% less time in two runs |
 | The filter, and the running sum | About 18,470 | 3,880 | 7% less again in one run, and nothing in another. The longest round took 4.6 ms |
 | Prefetching without waiting, the allowance, and [the store's first steps](a-write-at-a-third.md) | 15,300 | 3,250 | These were not measured apart |
+| The store's later steps, and [parts of pages](#parts-of-pages) that are copied | 13,950 | 3,240 | The parts are 1,150 of that |
 
 The machine's load was between 40 and 160 on 32 cores, so times moved by a fifth between runs. Old and new ran at the same moment, on neighbouring cores.
+With the store's steps, a write of the mix took 0.67 of its former time in both of two runs, and a read 0.75 and 0.79. An operation with three replicas took 0.68, in one run.
+In that run, beside a simulator on the same cores, the longest round was 17 ms against 19, so the 4.6 ms above is of one run without reads. The starting point is `fc5e80c7`, and no cluster was measured here.
 
 ## Flags of the build
 
@@ -90,6 +100,28 @@ These are of the benchmark, for the whole mix, after the filter and the running 
 | The same for x86-64-v3, with a profile | 0.81 | 0.96, 0.75 | |
 
 So the plain build stays as it is, and `scripts/optimize.sh` adds only x86-64-v3 to the profile. The profile here came from the same workload with another seed, which flatters it. The processor's level was not measured by itself.
+The script ran to its end, but the speed of its program, which has thin link-time optimization, has not been measured.
 
 A check of the processor in `main` could itself use the newer instructions, and the standard macro for it is a constant in such a build. The GNU linker can mark the level in the program, and the C library then refuses
 to start it. Under an emulator, a Nehalem printed `CPU ISA level is lower than required` and a Haswell ran it.
+
+## What stands in the way
+
+The aims were 0.35 of a plain write, 0.25 of a crossing rename and 0.5 of a `stat`. All are missed. A crossing rename still takes about 60,000 instructions, or 0.8 of what it did, which misses even the least that counts, 0.6.
+
+No part of it is over a fifth. These are for both ends together:
+
+| Part | Instructions | What could be done |
+| --- | --- | --- |
+| The commit in the store: finding the place again, shares, and the change | 15,000 | Keep the directory from the vote as a hint |
+| The vote: parsing, the layout, the lookup and the reservation | 13,000 | Parse once for the locks and the vote |
+| Parsing for the locks, their outlines and the filter | 6,800 | Lock only the end that a partition owns |
+| The queue's entry, its checksums and its votes | About 13,000 | An entry of fixed size for two participants |
+| Every lane judges the session and draws on the allowance | 1,200 a lane | Do it once, in the index |
+
+By these estimates, a path of its own for pairs would save about 9,000, since the filter has already taken what pairs gained on locks. It would be a second copy of the queue's rules, so it was not built.
+The floor is two writes in the store and two votes, about 18,000. Reaching it needs the state machine to keep what it has learnt from the vote until the commit.
+
+A plain write still spends about 3,300 instructions in the lane: 800 on locks, 900 on its result, 750 on decoding and prefetching, and the rest on its session, the loop and the sweep.
+
+The lock's depth and `READS_FORGOTTEN` still hide in `most_carried_bytes`.
