@@ -12,8 +12,9 @@ use gridlog_sim::{
     simulate_upgrade, simulate_upkeep,
 };
 
-/// Replicas that disagree fail a seed before they could note it.
-const UNREACHABLE: [&str; 1] = ["divergences"];
+/// Replicas that disagree fail a seed before they could note it. Simulated lanes have no clock of their
+/// own. Only servers beat, and their test requires that.
+const UNREACHABLE: [&str; 3] = ["divergences", "busiest_lane_microseconds", "rounds_on_the_beat"];
 /// Paths that 2,000 seeds often miss by chance, each with a script that leads there.
 const RARE: [(&str, Script); 6] = [
     ("backup_files_replaced", simulate_overtaken_backup),
@@ -101,6 +102,7 @@ fn servers_whose_members_share_a_process_and_beat_keep_every_promise() {
         "paused_with_a_sibling",
         "dropped_between_siblings",
         "news_slept_through",
+        "rounds_on_the_beat",
     ] {
         assert!(campaign.reach[what].seeds > 30, "{what}: {campaign}");
     }
