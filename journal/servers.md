@@ -33,6 +33,9 @@ and the replica restarting. Such a member is now started again within the proces
 A second independent review found no loss, and two outages. A member that hung kept its process from ending after a revert or a failure, so nothing restarted the others. And a process
 whose members had all moved exited with 0. A shared process now exits 4 s after it begins to end, though never before reverted votes are set aside (`stuck-member-keeps-its-server-down`).
 
+**A replica's reported CPU was wrong at first.** It reports the process's time less that of its siblings' threads, and they told it theirs only when they were asked for their status. If it was asked first, it counted
+all that they had used since the last survey, and the next trial then showed too little, once even nothing. They now tell it in every round. The figures on this page were read from `/proc`, and were not affected.
+
 ## What each part gains by itself
 
 All figures are from 32 AMD EPYC cores that also ran the load, with one volume, TLS, the planner and eight generator threads. They come from builds with switches and tracing, which were not kept.

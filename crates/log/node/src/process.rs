@@ -228,6 +228,15 @@ impl Seat {
         state.inboxes[self.index] = Some(post.clone());
     }
 
+    /// Tells the first member what this one's thread has used. It must be told all the time, since it may be
+    /// asked for its status before its siblings are.
+    #[inline]
+    pub fn share_cpu_time(&self, thread: Duration) {
+        if self.index > 0 {
+            self.process.cpu_nanos[self.index].fetch_max(thread.as_nanos() as u64, Relaxed);
+        }
+    }
+
     /// The CPU time that this member reports, given that of its thread and that of the process. The first
     /// answers for all threads but its siblings' own, so that the members' times add up to the process's.
     pub fn cpu_time(&self, thread: Duration, process: impl FnOnce() -> Duration) -> Duration {

@@ -36,6 +36,11 @@ impl Stopwatch {
         }
     }
 
+    /// The thread's CPU time, as it was last read.
+    pub fn cpu_time(&self) -> Duration {
+        self.reading.0
+    }
+
     pub fn on_round_ended(&mut self, began: Instant, cx: &mut Context) {
         self.ended = Instant::now();
         let took = self.ended - began;
