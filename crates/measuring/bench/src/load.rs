@@ -17,6 +17,7 @@ use gridlog_metadata::ImportBatch;
 use gridlog_metadata::api::{self, Answer, Imported};
 use gridlog_planner::{Boundaries, Live};
 use indicatif::{HumanCount, ProgressBar};
+use tokio::sync::Semaphore;
 
 use crate::namespace::{Import, Piece, Step};
 use crate::{Part, progress_bar};
@@ -29,6 +30,10 @@ const SPREAD: &str = "spread";
 /// commands wait so long that they are sent again, and the copies take the log's bandwidth.
 const ALL_PIECES_AT_ONCE: usize = 192;
 const PIECES_AT_ONCE: usize = 32;
+/// All generators together begin with this many, and each adds one for every piece that it finishes. At first
+/// no partition has escrow, so imports are transactions with the home partition, whose lock queue takes about
+/// 20 of them. The rest are refused and sent again whole, which slows those that would win the escrow.
+const ALL_PIECES_AT_FIRST: usize = 32;
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 /// Every step is idempotent, so one that gets no answer is sent again, up to this many times in all.
 const ATTEMPTS: usize = 3;
@@ -56,7 +61,8 @@ pub async fn load(cluster: &Cluster, import: &Arc<dyn Import>, part: Part) -> Re
     let ours = pieces.iter().skip(part.index as usize).step_by(part.of as usize);
     let missing: Vec<_> = ours.filter(|piece| !done.contains(&piece.name())).collect();
     let at_once = (ALL_PIECES_AT_ONCE / part.of as usize).clamp(1, PIECES_AT_ONCE);
-    loader.load_all(import, &missing, at_once).await?;
+    let at_first = (ALL_PIECES_AT_FIRST / part.of as usize).max(1);
+    loader.load_all(import, &missing, (at_first, at_once)).await?;
     loader.wait_for(&pieces).await?;
     for step in import.last_steps() {
         loader.take(&step).await?;
@@ -102,12 +108,16 @@ impl Loader {
         &self,
         import: &Arc<dyn Import>,
         pieces: &[&Piece],
-        at_once: usize,
+        (at_first, at_once): (usize, usize),
     ) -> Result<()> {
         let (files, began) = (pieces.iter().map(|piece| piece.files()).sum(), Instant::now());
         eprintln!("loading {} files", HumanCount(files));
         let bar = progress_bar(files, "{human_pos} files {wide_bar} {eta} left");
-        let loads = stream::iter(pieces).map(|piece| self.load_piece(import, piece, &bar));
+        let (turns, shown) = (&Semaphore::new(at_first), &bar);
+        let loads = stream::iter(pieces).map(|piece| async move {
+            let _turn = turns.acquire().await?;
+            self.load_piece(import, piece, shown).await.inspect(|()| turns.add_permits(1))
+        });
         let loaded = loads.buffer_unordered(at_once).try_collect::<()>().await;
         bar.finish_and_clear();
         loaded.context("loading stopped; run the same command again to resume")?;
