@@ -43,7 +43,32 @@ A replica of 12 million files was wiped and rebuilt three times, with no load, w
 The first column is the window's gain, and the second that of parsing early. A relay was meant to add 50 ms, but the nodes seem to have used it only in the old program's third run, so **the gain on a long link has not been measured.**
 In the scripts, the window passes 64 chunks where round trips are the limit, and stays at 16 on a thin link.
 
-Restarts on that machine varied from 3 to 21 s whatever the program, so the further cores have no figure. In the simulator's `--service --catching-up`, the same 37 of 40 seeds passed before and after, and the other three had the same figures.
+Restarts on that machine varied from 3 to 21 s whatever the program, so they were timed elsewhere. In the simulator's `--service --catching-up`, the same 37 of 40 seeds passed before and after, and the other three had the same figures.
+
+### On 32 quiet cores
+
+`fc5e80c7` and `e9793448` ran alternately, three times each, on an AMD EPYC and without link-time optimization. The second has the changes of this page and of [the planner](judging-cuts.md), and no other speed work.
+One shard had three replicas of four lanes and 30 million files in one volume, under 600,000 operations a second of the mix. There was no TLS, and all nodes shared one disk. A node that returned had eight of the cores. No answer was wrong, and the replicas agreed.
+
+| | `fc5e80c7` | `e9793448` | The aim |
+| --- | --- | --- | --- |
+| The first 8 s of load: MB moved | 285, 499, 269 | 0, 0, 0 | |
+| Their p99 of writes, ms | 43, 40, 66 | 19, **171**, 17 | 20 |
+| A replica and an acceptor are down for 3 s: service lost, s | 0.008, 1.6, 0.005 | 0.012, 0.005, 0.007 | 0.5 |
+| That replica reads its snapshots, s | 1.7, 1.3, 1.2 | 1.2, 1.2, 1.3 | |
+| It replays its journal, s | 9.6, 11.8, 9.4 | 3.8, 2.7, 4.2 | |
+| Millions of files a second over both | 2.7, 2.3, 2.8 | 6.0, 7.7, 5.5 | 20 |
+| It serves after, s | 16.0, 16.3, 14.9 | 9.5, 7.2, 9.3 | |
+| A wiped replica copies 1.4 GB, MB/s | 280, 410, 230 | 740, 840, **220** | 500, and at least 300 |
+| From the end of the copy until loaded, s | 2.2, 1.5, 1.5 | 0.4, 0.4, 0.3 | |
+| From its start until it serves, s | 17.6, 12.7, 17.8 | 10.1, 9.3, 18.4 | |
+| Service lost meanwhile, s | 0.20, 0.007, 0.006 | 0.005, 0.008, 0.011 | |
+| `gridlog verify` with no load, s | 2.3, 2.5, 2.0 | 0.4, 0.5, 0.5 | |
+
+The two bold runs were not traced. The slow copy came in the run in which the machine waited longest for its host. The aims are for 100 million files and a whole zone, so these runs do not show that any is met.
+
+**The restart misses its aim threefold, and the journal is what stands in the way.** Snapshots alone load at 24 million files a second, which is the limit above, and more threads gained nothing there.
+The replay's gain is that of eight threads and 16 partitions together, and we did not separate them. The old program also had to replay the transfers of its move. After a copy, most of the time goes to the peer's journal too.
 
 ## Not done
 
