@@ -70,3 +70,65 @@ The cluster cost 174 core-hours.
 
 The question, written before the machines were borrowed again: **with the clients' new failover, the window that allows for stalls, the new handover and the cheaper lanes, do the same 36 servers carry the peak, and what is next in the way?**
 The layout and the scripts are the same. Fifteen machines [could not answer it](window-on-real-machines.md).
+
+**They do not. The peak was 8.7% refused where it had been 18%, and half of it 1.2% where it had been 18%. The log's bytes are now in the way.** The hosts differed, so these are two single runs and no ratio.
+
+`7b07ad73` ran, which lacks only the rule that takes a standing queue off the window's allowance for stalls, and the loader's slow start. No answer was wrong, the replicas agreed after both trials, and a history of 26,860 attempts across both was linearizable.
+One log machine lost 55% of its CPU to its host during the peak, and another 30%.
+
+| Phase | Half, 90% and all had finished in | The limit |
+| --- | --- | --- |
+| Loading 2 billion files | It failed once, and took 23 minutes with our help. [See below](#the-import-starved-itself) | About 350 s |
+| A zone's replicas serve again after a kill | 38, 43 and 43 s, of 10. Before, 43, 88 and over 120 | 11 s |
+
+| Requests | Median of writes and reads, ms | The slowest 1% | Refused | The limit: the floor's median and p99 |
+| --- | --- | --- | --- | --- |
+| 3.9 million a second for 240 s | 313, 151 | Refused | 8.7%: 31% of the writes and 2% of the reads | 13 and 59 ms |
+| 1.95 million for 180 s. A zone's nodes are killed after 62 s | 117, 78 | Writes refused, reads 544 ms | 2.6% before the kill, and 0.5% after | 26 and 150 ms |
+
+At the peak, with the values that half, 90% and all of the machines were within:
+
+| | 6 log machines | 30 replica machines | 30 frontend machines |
+| --- | --- | --- | --- |
+| Computing, % of its cores | 11, 13, 13 | 14, 19, 25 | 30, 32, 34 |
+| In the kernel, mostly sending, % | 24, 27, 27 | 14, 17, 17 | 38, 40, 40 |
+| Withheld by the host, % | 11, 55, 55 | 10, 35, 52 | 7, 18, 29 |
+| Idle, % | 49, 62, 62 | 59, 70, 78 | 24, 28, 33 |
+| Its busiest thread runs, % | 70, 75, 75 | 36, 41, 49 | 56, 61, 91 |
+| Its disk is busy, % | 17, 25, 25 | 17, 31, 53 | 0 |
+| Sent, MB/s | 170, 278, 278 | 21, 31, 68 | 27, 28, 28 |
+
+| What a request waited for | Median, ms | p99, ms |
+| --- | --- | --- |
+| Its sidecar to read its socket | 1, 2, 130 | 62, 122, 448 |
+| The log to choose its batch | 110, 118, 129 | 495, 756, 897 |
+| Of which the vote's sync | 0.4, 1.3, 1.3 | 7, 31, 31 |
+| A read's watermark | 18, 22, 24 | 65, 103, 108 |
+| Its replica to reach that watermark | 70, 83, 109 | 369, 448, 1,405 |
+| A round of the lanes | 5, 15, 22 | 32, 109, 125 |
+
+The lanes took 27 cores where they had taken 36, for a little more work. The load took 59 where it had taken 69.
+
+### What was mended
+
+- **No client left its sidecar.** No batcher that stands in had more than five connections at any sample, where they had had 3,300 together.
+- **Leadership changed less:** 42 ballots in 240 s, against 60 in the first 76 s before. That is still far too many.
+
+### What stands in the way
+
+1. **The log's bytes.** The proxy leaders took in 182 MB/s for 646,000 writes a second, which is 280 bytes a write where [sizing](../docs/sizing.md) assumes 160. They sent 1,111 MB/s, since each byte goes to three acceptors and three replicas.
+   On the log's machines the tunnel's one thread ran 57 to 75% of the time, on hosts that withheld up to 55%. A batch waited 110 ms, which is eight floors, with the syncs at 0.4 ms. We take that for a queue on those links, and have not shown it directly.
+   The whole peak would need 1,550 MB/s. One write in eight was a transaction, whose votes are logged too.
+2. **Slots outgrew the short path.** There were 273 a second, of 670 KB each. So 82% were relayed, and each stall of a proxy leader held up the log.
+3. **Reads wait for the log.** A watermark covers slots that are still on their way to the replica, so reads waited 70 ms there, where they had waited 22. The wider window has bought its writes with that.
+4. **The slowest tenth of the frontends' hosts** lost 24% of their CPU against 8% for the rest, and were refused twice as often. The others were refused too, so the tail of hosts is not the main cause.
+
+Next to try, in this order: more log machines and fewer replicas among the 36, since the replicas are 59% idle; slots that stay within the short path; and fewer bytes for each write, above all for a rename between partitions.
+
+### The import starved itself
+
+The first load stopped after three minutes, with 4 GB loaded, when every loader timed out. The log carried 300 MB/s, of which 20 to 33 were kept. The replicas had answered 73,590 imports with "again", for 18,554 that ran, and all of those that we then watched were at the home shard.
+The earlier run had the same phase, with 187 MB/s logged and 31 kept, and left it after about two minutes. The wider window probably made it worse. With seven or eight loaders in place of 30 the load ran at 250 MB/s, so we started the rest one at a time.
+[The bug's page](bugs/many-imports-starve-their-escrow.md) has the cause. The loaders now begin slowly, which has not run on real machines.
+
+We lost four more minutes by pausing loaders for 40 s, after which they had died. The cluster cost 262 core-hours.

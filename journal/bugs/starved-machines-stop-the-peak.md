@@ -44,3 +44,5 @@ With stalls of about 160 ms, the whole load was answered in a mean of 51 ms agai
 In two seeds a starved leader kept its office while the log was full, which is [slow-leader-shrinks-the-window](slow-leader-shrinks-the-window.md). `--starved --leader` starves only the leader, and passed ten seeds.
 
 **Cost.** A proxy that keeps stalling gets no work, even while the others are full.
+
+It has since run twice on 36 servers, before and after the work on stalling hosts, and still refuses requests. [Where the time goes](../where-the-time-goes.md) has both runs.
