@@ -29,7 +29,7 @@ The check now waits for the third row before its next fault, and fails if that t
 
 ## Runs
 
-Each cluster had four cores of a busy machine, and a release build. `gridlog bench` offered 5,000 operations a second beside the record, and 2,000 in the first run.
+Each cluster had four cores of a busy machine, and a release build. `gridlog bench` offered 5,000 operations a second beside the record, and 2,000 in the first run and in `upgrade-rolling`.
 Each row is one run, and none was repeated on its build.
 
 | Build | Layout | Calls | Acknowledged writes | Faults | Result |
@@ -39,9 +39,21 @@ Each row is one run, and none was repeated on its build.
 | Earlier | `archive` | 113,690 | 49,451 | 40 | Every promise held |
 | Earlier | `spread` | 137,199 | 64,016 | 40 | Every promise held |
 | Later | `sidecars` | 115,857 | 55,763 | 35 | Every promise held |
+| Final | `servers` | 205,143 | 94,272 | 45 | Every promise held |
+| Final | `upgrade-servers` | 189,785 | 85,969 | 55 | Every promise held |
+| Final | `archive` | 81,292 | 35,840 | 39 | Every promise held |
+| Final | `sidecars` | 126,108 | 59,551 | 39 | Every promise held |
+| Final | `shards-tls` | 65,390 | 29,611 | 26 | Every promise held |
+| Final | `upgrade-rolling` | 112,462 | 53,475 | 47 | Every promise held |
+| Final | `plain` | 109,175 | 44,583 | 39 | Every promise held |
+| Final | `grid` | 54,142 | 25,720 | 33 | Every promise held |
+| Final | `resuming` | 45,115 | 16,070 | 9 | No breach. **Failed as untried:** its Python lacked gRPC, so no client used the gateway or imported |
 
-In that run of `servers`, 11,695 pages of scans, 23 rollbacks and 4 restores were right.
-In `archive`, which also moves volumes between shards, 9 rollbacks succeeded. Another 16 attempts were refused because their moment was not in the archive, as the manual allows around a move.
+The final build has the last fixes. In its run of `servers`, 8,522 pages of scans, 17 rollbacks and 4 restores were right.
+In `archive`, which also moves volumes between shards, 9 rollbacks and 4 restores were. Another 14 attempts to roll back were refused because their moment was not in the archive.
+The manual allows that around a move, and we did not check that each was near one.
+
+No run here used the gateway. The other layouts were not run, nor were `interface`, `lifecycle`, `outages`, `streams` and `times`.
 
 ## The review of the leader's count
 
