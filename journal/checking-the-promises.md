@@ -1,7 +1,7 @@
 # Checking the promises
 
 Independent reviewers, who wrote none of the product's code, ran [the outside check](outside-check.md) against
-[the list of promises](../docs/promises.md). Every node was its own process, and each cluster had its own network. The latest check is at the end, and the others go from new to old.
+[the list of promises](../tools/outside-check/promises.md). Every node was its own process, and each cluster had its own network. The latest check is at the end, and the others go from new to old.
 
 ## The same drivers on f739bab3
 
@@ -593,7 +593,7 @@ The driver first counted a nested directory's own name as an excess. It also gav
 ## An independent check of 442d5617, for release 0.2.0
 
 No run lost an acknowledged write, ran one twice, or gave a client a wrong answer. One bug was found, in `gridlog restore`.
-The standard was [the list of promises](../docs/promises.md), B1 to B8 and D1 to D110. The runs shared eight cores of a machine whose load average was 17 to 150.
+The standard was [the list of promises](../tools/outside-check/promises.md), B1 to B8 and D1 to D110. The runs shared eight cores of a machine whose load average was 17 to 150.
 
 | Run | Promises | Calls | Faults |
 | --- | --- | --: | --: |

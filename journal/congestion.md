@@ -1,7 +1,7 @@
 # Congestion control
 
 Every pause assumed that a machine can handle several times `messages_per_second`. On [machines whose packets are dear](large-clusters.md#machines-whose-packets-are-dear) it cannot, and writes stopped.
-A lower setting helped, but nothing found it. [The manual](../docs/architecture.md#large-clusters) describes the feedback that now does.
+A lower setting helped, but nothing found it. [The manual](../docs/internals/architecture.md#large-clusters) describes the feedback that now does.
 
 ## What it gains
 

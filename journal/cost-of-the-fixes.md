@@ -132,7 +132,7 @@ that was safe before is not now.
 ## Formats and protocols
 
 **There is no rolling upgrade from `6d81b22`, and its data folders are refused.** Its backups still restore, so
-[move the data through one](../docs/operating.md#restarting-and-upgrading).
+[move the data through one](../docs/changing.md#restarting).
 
 | What | Version | What changed | What happens to an older one |
 | --- | --- | --- | --- |

@@ -293,7 +293,7 @@ The smaller ones ran `workloads/frontends.toml`, with `--connections` at the rat
 ### The machines
 
 They were 74 shared virtual machines (AMD EPYC) with a round trip of 1.3 to 3 ms, whose hosts withheld 7% of the CPU on average and 36% at most.
-A bare message passed round five of them, which is [the floor](../docs/benchmarking.md#the-floor), took 12 ms at the median and 31 ms at p99.
+A bare message passed round five of them, which is [the floor](../crates/measuring/README.md#the-floor), took 12 ms at the median and 31 ms at p99.
 
 | Machines | Cores | Nodes | Cores that the nodes used |
 | --- | --- | --- | --- |

@@ -4,7 +4,7 @@ This was the manual's page of figures up to `766c1b1c`, with every target, miss 
 
 One machine held **2.4 million operations a second for 10 minutes**, and 2.8 to 3.4 million for 5 s,
 with p99 within 20 ms. It did not hold 2.7 million for 10 minutes. **The target of 3.9 million is missed.**
-No run gave a wrong answer, and the replicas agreed after each. [Benchmarking](../docs/benchmarking.md) has the rules.
+No run gave a wrong answer, and the replicas agreed after each. [Benchmarking](../crates/measuring/README.md) has the rules.
 
 The figures here, and those on many machines, predate the bug fixes since `6d81b22`, which [lowered the peak](cost-of-the-fixes.md#speed) in a shorter comparison.
 
@@ -163,7 +163,7 @@ One run each of `number WORKLOAD GUESS`, at `b7aae57`.
 ### Against etcd and ZooKeeper
 
 `ROUNDS=1 DEPTHS='256 384 512 768 1024 1536' peers/compare.sh 5` at `b7aae57`, with the mix's layout in
-`LAYOUT`. It is one round, and the peers have [the easier job](../docs/benchmarking.md#against-other-systems).
+`LAYOUT`. It is one round, and the peers have [the easier job](../crates/measuring/README.md#against-other-systems).
 
 | | Best with p99 within 20 ms | Highest seen, and its p99 |
 | --- | --- | --- |

@@ -5,7 +5,7 @@ Several steps will address that. This page has the measurement that judges them,
 
 ## The measurement
 
-`gridlog-sim growth` is [described in the manual](../docs/benchmarking.md#growth-simulated). A prototype had its own event loop, in which work was free.
+`gridlog-sim growth` is [described in the manual](../crates/measuring/README.md#growth-simulated). A prototype had its own event loop, in which work was free.
 That favours any design that pauses less and sends more. So the command is instead built from the census, which counts messages, and the
 [service worlds](simulating-service.md), which have costs, frontends and the real client. It adds a layout, a load on every shard, and the usual costs without their slowdown.
 

@@ -2,7 +2,7 @@
 
 With 512 sidecars and 150 shards, a write took 31 ms at 1% of the peak, though no node was short of CPU. [The baseline](growth.md) shows why: each role
 pauses in proportion to its messages, and those grew with the cluster. A thousand real processes never served.
-[The manual](../docs/architecture.md#large-clusters) describes the three mechanisms that were built. This page has their figures and the choices.
+[The manual](../docs/internals/architecture.md#large-clusters) describes the three mechanisms that were built. This page has their figures and the choices.
 
 ## What each step gains
 

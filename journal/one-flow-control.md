@@ -16,7 +16,7 @@ All delete the tenants' rates, the census of tenants, and the pacing of votes an
 - **Granted rates** (93f5983). Batchers report each tenant's demand on their pings. The resource measures its own pace and each
   tenant's true costs, and answers with a rate for each tenant, by max-min fairness.
 - **Granted windows,** which we kept. The resource grants each tenant an amount of work in flight, and not a rate.
-  [`docs/flow-control.md`](../docs/flow-control.md) describes it.
+  [`docs/flow-control.md`](../docs/internals/flow-control.md) describes it.
 
 ## Why the first two lost
 
@@ -125,7 +125,7 @@ given easier workloads. Those have their old workloads back.
 
 ## What remains
 
-[The document](../docs/flow-control.md#where-it-falls-short) lists what a user can meet. Apart from that:
+[The document](../docs/internals/flow-control.md#where-it-falls-short) lists what a user can meet. Apart from that:
 
 - A proxy leader serves votes in order of arrival. They were meant to go first, but the test that told them from other batches never matched. [Small ones now do](bugs/flow-promise-is-not-kept.md).
 - Nothing here has run on more than one real machine at a time, or with more than a few real batchers.

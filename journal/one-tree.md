@@ -8,7 +8,7 @@ volume carried 450,000 operations a second and refused load at 650,000. On one 3
 both of them whole for a trip through the log, so a mix with many renames held 10%.
 
 The goal is one volume with 2 billion files, 900,000 writes and 3 million reads a second, with every
-guarantee kept. This entry records the overall design. [docs/architecture.md](../docs/architecture.md)
+guarantee kept. This entry records the overall design. [docs/architecture.md](../docs/internals/architecture.md)
 describes what was built.
 
 ## The shape

@@ -1,7 +1,7 @@
 # The outside check of servers, scans and the archive
 
 An independent review listed what the manual promises of [servers](../docs/servers.md), [`scan`](../docs/namespace.md#scanning-a-subtree), [the archive](../docs/archive.md)
-and [rollbacks](../docs/rollback.md), and extended [the outside check](outside-check.md) to them. They are D111 to D114 in [the list](../docs/promises.md).
+and [rollbacks](../docs/rollback.md), and extended [the outside check](outside-check.md) to them. They are D111 to D114 in [the list](../tools/outside-check/promises.md).
 
 ## What is promised, and how it is judged
 

@@ -132,7 +132,7 @@ On one machine: real power loss (a killed process keeps its unsynced writes), st
 loss and delay. Anywhere: the limit of 262,144 waiting commands for two partitions, `no_space`, fairness,
 how soon a session moves, grids with `Q = R` under load, renewing certificates, the gateway's feed and its
 death, the key-value machine, S3, unknown versions of files and of the wire, a watcher that is over 8 MiB
-behind when it resumes, the bounds in [security](../docs/security.md#what-a-caller-can-cost), and shards of much over 100 MB. Catching up is judged by answers alone: a premature vote that changes none would not be seen.
+behind when it resumes, the bounds in [security](../docs/limits.md#connections), and shards of much over 100 MB. Catching up is judged by answers alone: a premature vote that changes none would not be seen.
 
 ## Again at a2ee603
 
@@ -383,7 +383,7 @@ These promises are new since release 0.1.0 (`06ad6d2`), and are judged under loa
 | Membership commands may race | `member replace` runs beside `shard drain` of the same shard. Both must end, the shard must stay gone, and the cluster must be whole |
 | An import survives a crash, and a name cannot forge an entry | 500,000 names that hold a newline and a forged record are imported through a crash. The volume's names and bytes must be exact |
 | One tenant cannot use another's volumes or sessions, or take all sessions or memory | In the layout *tenants*, with TLS and a limit of 64 MiB, a greedy tenant must meet `no_space` and its share of sessions. It also lengthens names, renames between volumes and trespasses. Each trespass is denied, no recorded client gets `no_space`, and a new client succeeds at its first try |
-| Each process stays within its stated memory | In that layout, the kernel's peak for each process is read before it is killed, and held to the sum in [security](../docs/security.md#the-most-memory-that-a-node-takes) |
+| Each process stays within its stated memory | In that layout, the kernel's peak for each process is read before it is killed, and held to the sum in [security](../docs/memory.md#the-most-memory-that-a-node-takes) |
 | A backup of release 0.1.0 is restored whole | In the layout *upgrade*, that release runs under load and faults. This one restores its backup, which is judged as any other |
 
 These are tried without load, as 93 expectations (`run lifecycle`):

@@ -2,7 +2,7 @@
 
 The budget that followed the length of a round, and the lowering of a tenant's rate at the batchers, were replaced by [One design for flow control](one-flow-control.md).
 
-[The user's page](../docs/flow-control.md#reads) has the present rules.
+[The user's page](../docs/internals/flow-control.md#reads) has the present rules.
 
 ## The problem
 

@@ -13,7 +13,7 @@ under load, and a frozen proxy leader no longer stops writes. It did not measura
 The proxy leader sends its payload to a column and to the replicas *while* it asks for the slot. The leader assigns the
 slot at that column's acceptors, and they announce their synced votes to every replica. So the write goes from the
 proxy to the leader, the acceptors and the replica, and never back through the proxy: seven crossings, or five from a
-[sidecar](../docs/sidecars.md). [The architecture](../docs/architecture.md#a-write) has the picture.
+[sidecar](../docs/sidecars.md). [The architecture](../docs/internals/architecture.md#a-write) has the picture.
 
 Consensus had held under every fault test, so we made the short path a first attempt at the *same* Phase 2. A payload and its
 assignment make exactly the proposal that the proxy would have sent, and the acceptor votes on it by the same

@@ -14,7 +14,7 @@ by the wall clock, on every node at once, and the generator kept a histogram for
 in all, so **differences under about 4 ms of p99 are noise**: two variants that barely differ were that far apart in the first run.
 
 There were 36 three-core machines: 12 with a batcher and its frontends, 4 proxy leaders, 2 leaders, 3 acceptors and 5 shards of
-3 replicas, with a million files. Writes took the relayed path. [The floor](../docs/benchmarking.md#the-floor) was 3.0 to 4.2 ms
+3 replicas, with a million files. Writes took the relayed path. [The floor](../crates/measuring/README.md#the-floor) was 3.0 to 4.2 ms
 at the median and 6.6 to 8.4 at p99. Hosts withheld 2 or 3% of the CPU on average, and up to 20% from the worst machine.
 Cells are p50/p99 in ms, for writes and then reads. Each row adds to the one above.
 

@@ -2,7 +2,7 @@
 # Usage: compare.sh [seconds]
 #
 # Runs the peers and gridlog in turn on the same cores, and prints the highest rate that each
-# held with p99 <= 20 ms. Every round is shown. See docs/benchmarking.md for what each is asked.
+# held with p99 <= 20 ms. Every round is shown. See crates/measuring/README.md for what each is asked.
 # Needs Linux, Rust, Go, Java and Maven.
 #
 #   CPUS     a taskset list for servers and load together, such as 0-15 (default: all)

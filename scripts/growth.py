@@ -4,7 +4,7 @@
     GRIDLOG=target/release/gridlog scripts/growth.py 15 60 250 1000
 
 Each node is a process with its own loopback address, so it behaves as on a machine of its own.
-Everything runs in a new network namespace. docs/benchmarking.md explains the table.
+Everything runs in a new network namespace. crates/measuring/README.md explains the table.
 """
 
 import argparse

@@ -14,6 +14,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 FILES = ["README.md", "CHANGELOG.md", "CONTRIBUTING.md", "LICENSE", "scripts/from-hdfs.py"]
 FILES += ["clients/go/README.md", "clients/python/README.md"]
+FILES += ["crates/measuring/README.md", "crates/testing/README.md", "tools/outside-check/promises.md"]
 FOLDERS = ["docs", "deploy", "proto", "workloads"]
 # Code comes first, so that what looks like a link inside it is passed over.
 CODE_OR_LINK = re.compile(r"```.*?```|`[^`\n]*`|!?\[([^][]*)\]\(([^):#\s]+)(?:#[^)]*)?\)", re.DOTALL)

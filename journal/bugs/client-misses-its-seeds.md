@@ -1,6 +1,6 @@
 # A new client often missed the seeds in its file
 
-**How it showed.** Every first node of a cluster had been moved or replaced, and `seeds` listed present servers, as [the guide](../../docs/operating.md#replacing-a-machine) asks. `gridlog health` said that all was well, but new clients often got `unavailable`.
+**How it showed.** Every first node of a cluster had been moved or replaced, and `seeds` listed present servers, as [the guide](../../docs/changing.md#replacing-a-machine) asks. `gridlog health` said that all was well, but new clients often got `unavailable`.
 With 17 first nodes and one seed, `gridlog stat` failed after 10 s in 4 runs of 10, and in 2 of 10 at 6d81b22.
 
 **Cause.** A session asks one address at a time for the membership, and backs off. It drew that address at random from the first membership and from all seeds, which include the first nodes again. So

@@ -1,6 +1,6 @@
 # flow-promise-is-not-kept (open)
 
-**How it showed.** Of the seeds from 0 to 399 of `gridlog-sim --service`, 48 missed some part of [the promise](../../docs/flow-control.md#the-promise).
+**How it showed.** Of the seeds from 0 to 399 of `gridlog-sim --service`, 48 missed some part of [the promise](../../docs/guarantees.md#under-load).
 In 35 of those the log was the narrowest resource. No oracle was loosened.
 
 ## Causes that are mended
@@ -100,7 +100,7 @@ A full log has more and smaller slots, and spare proxy leaders get work while an
 
 ## The other limits of flow control
 
-| [Limit](../../docs/flow-control.md#where-it-falls-short) | Does it break the promise? |
+| [Limit](../../docs/internals/flow-control.md#where-it-falls-short) | Does it break the promise? |
 | --- | --- |
 | A flood keeps the machines busy. Transactions that wait for locks count as finished. A backlog at the log | Yes. They are this bug |
 | When a flood begins, every batcher may send one request | Yes, with hundreds of batchers. That is [many-batchers-overdraw-a-window](many-batchers-overdraw-a-window.md) |

@@ -10,7 +10,7 @@ need no change, and the next change of membership logs the new addresses. Nodes 
 
 The file must not simply overrule the log, or an old file would undo a `member move`. So a folder keeps the first membership as the file had it at the last start, and only
 an edit counts. It applies while the log has the address that was edited away. A member that was added or moved has no such line in the file, and goes in the new table `[addresses]`.
-That does overrule the log, so the commands refuse to give a listed member another address. [The procedure](../../docs/operating.md#new-addresses) is in the guide.
+That does overrule the log, so the commands refuse to give a listed member another address. [The procedure](../../docs/changing.md#new-addresses) is in the guide.
 
 Two later fixes complete this one: [undecided-change-has-old-addresses](undecided-change-has-old-addresses.md) and [new-addresses-make-replicas-diverge](new-addresses-make-replicas-diverge.md).
 

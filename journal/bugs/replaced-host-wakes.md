@@ -3,7 +3,7 @@
 ## How it showed
 
 One host of three froze. A new machine took its name and started with an empty folder, as
-[the manual](../../docs/operating.md#replacing-a-machine) says. The network then split, with the new machine and one peer on
+[the manual](../../docs/changing.md#replacing-a-machine) says. The network then split, with the new machine and one peer on
 one side, and the old machine and the other peer on the other. When the old machine woke, both sides served. Reads missed
 acknowledged files, both sides acknowledged writes, and one of those writes was gone after the network had healed.
 

@@ -1,4 +1,4 @@
-"""Names the promises of docs/promises.md that each kind of breach breaks, and says how grave it is."""
+"""Names the promises of tools/outside-check/promises.md that each kind of breach breaks, and says how grave it is."""
 
 import re
 from pathlib import Path

@@ -26,12 +26,12 @@ CONNECTIONS = 128
 # A pipe has one call in flight, so it takes many to open a tenant's share of sessions before the first ones expire.
 HOARDERS, OPENS_AT_ONCE = 16, 32
 LIMITS = ("create no_space", "open_session beyond its share")
-# The share that docs/guarantees.md gives for this memory limit and two lanes is about 10,000, or half of this table.
+# The share that docs/limits.md gives for this memory limit and two lanes is about 10,000, or half of this table.
 SESSION_TABLE = MEMORY_LIMIT_MIB * 2**20 // 8 // (192 * 2)
 
 
 def most_resident_mib(roles):
-    """The sum in docs/security.md, for one hostile tenant."""
+    """The sum in docs/memory.md, for one hostile tenant."""
     replica = MEMORY_LIMIT_MIB + max(3 / 7 * MEMORY_LIMIT_MIB, 128)
     buffers = 128 if {"batcher", "unbatcher"} & set(roles) else 8
     return sum(replica if role == "replica" else 128 for role in roles) + buffers + CONNECTIONS * 48 / 1024

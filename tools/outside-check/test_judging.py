@@ -241,6 +241,6 @@ class Verdicts(unittest.TestCase):
         self.assertEqual(reported - {*promises.SAFETY, *promises.OUTAGES, promises.UNTRIED}, set())
 
     def test_every_promise_that_a_verdict_names_is_in_the_list(self):
-        listed = set(re.findall(r"^\| ([BDX]\d+) \|", (HERE.parents[1] / "docs/promises.md").read_text(), re.M))
+        listed = set(re.findall(r"^\| ([BDX]\d+) \|", (HERE.parents[1] / "tools/outside-check/promises.md").read_text(), re.M))
         named = " ".join([*promises.SAFETY.values(), *(ids for ids, _ in promises.OUTAGES.values())])
         self.assertEqual(set(named.split()) - listed, set())

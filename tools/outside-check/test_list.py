@@ -1,4 +1,4 @@
-"""Holds docs/promises.md to its word: every test, case, fault and file that it names as a check must exist."""
+"""Holds tools/outside-check/promises.md to its word: every test, case, fault and file that it names as a check must exist."""
 
 import re
 import unittest
@@ -11,7 +11,7 @@ FIRST_CHECK = {"B": 3, "D": 4, "X": 5}
 
 
 def names_of_checks():
-    for row in (ROOT / "docs/promises.md").read_text().splitlines():
+    for row in (ROOT / "tools/outside-check/promises.md").read_text().splitlines():
         if promise := re.match(r"\| ([BDX])\d+ \|", row):
             for name in re.findall(r"`([\w./-]+)`", "".join(row.split("|")[FIRST_CHECK[promise[1]]:])):
                 yield promise[0].strip("| "), name

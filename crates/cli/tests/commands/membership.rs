@@ -71,7 +71,7 @@ fn a_cluster_resumes_although_its_launcher_missed_a_move() {
     check_resumes_from_an_old_membership(&change);
 }
 
-/// Stops the cluster, and gives every node new ports as "New addresses" in docs/operating.md says.
+/// Stops the cluster, and gives every node new ports as "New addresses" in docs/changing.md says.
 fn readdress(shell: &mut Shell, ports: &mut Ports) -> Config {
     shell.end_up(Signal::TERM);
     let path = shell.path("gridlog-data/cluster.toml");

@@ -3,7 +3,7 @@
 //!
 //! If this fails, leave the sample as it is: users have folders like it. A replica that reports "another
 //! state" has run an old slot under a new rule, or hashed it in a new way. Put that change behind the
-//! format, as "Changing what is stored" in `docs/architecture.md` says.
+//! format, as "Changing what is stored" in `docs/internals/architecture.md` says.
 
 use std::fs;
 use std::io::{Read, Write};

@@ -1,4 +1,4 @@
-//! Coming back when every acceptor has restarted, as docs/operating.md says to after a power cut.
+//! Coming back when every acceptor has restarted, as docs/troubleshooting.md says to after a power cut.
 
 use std::fs;
 use std::process::Command;

@@ -1,4 +1,4 @@
-//! A stopped cluster whose nodes all get new addresses, as "New addresses" in docs/operating.md has it.
+//! A stopped cluster whose nodes all get new addresses, as "New addresses" in docs/changing.md has it.
 
 use std::fs;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! What each node lets its clients hold, and the most memory that its process takes as a result.
 //!
-//! `docs/security.md` states these figures.
+//! `docs/memory.md` states these figures.
 
 use gridlog_protocol::{Member, Role, Settings};
 

@@ -14,7 +14,7 @@
 //! for from a [`RetryBudget`].
 //!
 //! Nothing here reads a clock or does I/O, and nothing here may decide the result of a command.
-//! `docs/flow-control.md` explains the whole design.
+//! `docs/internals/flow-control.md` explains the whole design.
 
 mod allocator;
 mod bucket;

@@ -74,7 +74,7 @@ pub enum NodeError {
     Readdressed(gridlog_protocol::membership::Unsound),
     #[error(
         "cannot listen on {address}: {cause}; stop what is using that port, \
-         or check that the address is this machine's, or else pass --interface (see 'New addresses' in docs/operating.md)"
+         or check that the address is this machine's, or else pass --interface (see 'New addresses' in docs/changing.md)"
     )]
     Listen { address: String, cause: io::Error },
     #[error(

@@ -2,7 +2,7 @@
 //!
 //! A [`workload`] describes a `namespace`, which `load` imports, and the `traffic` on it. A
 //! `generator` sends that traffic on a `schedule` and keeps a `tally`, from which comes the
-//! [`report`]. [`Bench`] puts these together. `docs/benchmarking.md` has the rules.
+//! [`report`]. [`Bench`] puts these together. `crates/measuring/README.md` has the rules.
 
 mod bench;
 mod command;

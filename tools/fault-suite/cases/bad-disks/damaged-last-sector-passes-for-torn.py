@@ -4,7 +4,7 @@ must not be dropped in silence.
 1. One acceptor of three is down, and files are created one after another.
 2. Every node is killed. On one acceptor, the 4 KiB that hold the last vote are filled with noise.
 3. Everything starts but the third acceptor, whose disk is sound. No disk was restored from an
-   image, so the operator vouches for the two that run, as docs/operating.md advises. It takes
+   image, so the operator vouches for the two that run, as docs/troubleshooting.md advises. It takes
    --only-copy, since the damaged one last served with the third.
 4. The third acceptor returns.
 

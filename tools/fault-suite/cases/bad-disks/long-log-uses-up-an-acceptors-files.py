@@ -2,7 +2,7 @@
 
 The acceptors have a hard limit of 64 open files, which stands for 1,024 with a log that is 30 times as long. One
 replica of two is down, so the log is not trimmed, while four writers append 1.3 GB to rings. The case demands what
-docs/operating.md promises of a log that cannot grow: reads go on, and writes resume once the replica is back. It
+docs/troubleshooting.md promises of a log that cannot grow: reads go on, and writes resume once the replica is back. It
 starts dead acceptors again, as `gridlog host` would. The control leaves both replicas up.
 """
 

@@ -1,4 +1,4 @@
-"""An acceptor that restarts under large writes takes more than the 128 MiB that docs/security.md gives its role.
+"""An acceptor that restarts under large writes takes more than the 128 MiB that docs/memory.md gives its role.
 
 Eight writers append records of 250 KB to rings. Each acceptor in turn is killed, and started again with its disk 3 s
 later, so that it has some hundreds of megabytes to copy. The case demands that no acceptor's peak passes 128 MiB. In

@@ -1,4 +1,4 @@
-"""One name's calls may take a gateway to 128 + 512 MiB (docs/gateway.md), and no further.
+"""One name's calls may take a gateway to 128 + 512 MiB (docs/limits.md), and no further.
 
 Watchers resume from an old position, as they do after a gateway's restart. There are two trials,
 each with a new gateway, and each stops once that is past 1.5 GiB:

@@ -1,5 +1,5 @@
 """The manual says: "An edit to a `[[node]]` applies once ..., so an old file undoes no `member move`"
-(docs/operating.md).
+(docs/changing.md).
 
 The third machine stands in `east`, with the first. An edit of the file puts it in `north` by mistake, and is logged.
 The operator takes that back with `member move --zone east`. After the next restart it must still be in `east`.

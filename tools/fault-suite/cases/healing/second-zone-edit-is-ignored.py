@@ -1,4 +1,4 @@
-"""An edited `zone` "is logged as soon as a leader node that has started with the new file leads" (docs/operating.md).
+"""An edited `zone` "is logged as soon as a leader node that has started with the new file leads" (docs/changing.md).
 
 A machine was listed in `north`. The operator corrects that to `south`, and later to `east`, each time with one restart
 of every node. `east` then has two of the three acceptors, so `health --may-stop east` must not call it safe to stop.

@@ -1,4 +1,4 @@
-"""Planned work on the three machines of operating.md, one at a time, each time waiting until `health` says that all
+"""Planned work on the three machines of deploying.md, one at a time, each time waiting until `health` says that all
 is well.
 
 The first is stopped, and the grid shrinks. The work takes long, so the operator turns healing off, as healing.md

@@ -1,4 +1,4 @@
-"""An edited `zone` "is logged as soon as a leader node that has started with the new file leads" (docs/operating.md).
+"""An edited `zone` "is logged as soon as a leader node that has started with the new file leads" (docs/changing.md).
 
 Under 0.2.0 the operator corrects `north` to `east`, and restarts the nodes. The cluster is then upgraded. `east` has
 two acceptors of three, so it must not be called safe to stop. With CONTROL=1 no node of 0.2.0 starts with the edit.

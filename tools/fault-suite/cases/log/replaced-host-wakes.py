@@ -1,4 +1,4 @@
-"""A frozen machine is replaced as docs/operating.md says, and later wakes on one side of a
+"""A frozen machine is replaced as docs/changing.md says, and later wakes on one side of a
 partition.
 
 1. db1 freezes. A new machine takes its host name, starts with empty folders, and catches up.

@@ -1,4 +1,4 @@
-"""While the log cannot be trimmed, an acceptor must stay within the 128 MiB that docs/security.md
+"""While the log cannot be trimmed, an acceptor must stay within the 128 MiB that docs/memory.md
 gives it.
 
 One replica of two is down. Small writes that are hardly batched fill about 5,000 slots a second,

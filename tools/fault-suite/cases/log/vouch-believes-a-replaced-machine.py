@@ -1,6 +1,6 @@
 """A machine that has been replaced boots on its own disks, and an operator vouches for it.
 
-1. The first host dies. Its nodes start again with empty folders, as docs/operating.md says.
+1. The first host dies. Its nodes start again with empty folders, as docs/changing.md says.
 2. The third host goes down. The other two acknowledge a file, and go down too.
 3. The third host and the first machine boot. No disk was restored, so the operator vouches for both.
 

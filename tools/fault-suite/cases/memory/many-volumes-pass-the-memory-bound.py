@@ -1,6 +1,6 @@
 """A replica that holds many small volumes is resident in far more than its documented bound.
 
-One shard has a memory limit of 256 MiB, so docs/operating.md promises at most 384 MiB. Clients make 120,000 volumes
+One shard has a memory limit of 256 MiB, so docs/memory.md promises at most 384 MiB. Clients make 120,000 volumes
 with one file each, and then import files into a few large volumes until those get `no_space`. The case demands that
 the replica's peak stays within the bound. The control makes the same 120,000 directories and files in one volume.
 """

@@ -1,6 +1,6 @@
 """`gridlog host` must start a node that is added to its machine, also once the first machines have gone.
 
-The first machine is replaced, and `seeds` is edited before it goes, as docs/operating.md says. A batcher is then added
+The first machine is replaced, and `seeds` is edited before it goes, as docs/changing.md says. A batcher is then added
 to the new machine, whose `host` has been running all the while.
 
 CONTROL=1 edits `seeds` before the new machine starts.

@@ -1,5 +1,5 @@
 """Two of three first nodes have been replaced, and their successors are in `seeds`, as
-docs/operating.md asks. The third loses its disk, and starts empty while the other two are paused
+docs/changing.md asks. The third loses its disk, and starts empty while the other two are paused
 for 2 s. It must vote again by itself.
 
 OLD_DISK=1 gives it an old copy of its folder instead, and pauses nobody. CONTROL=1 starts it empty,

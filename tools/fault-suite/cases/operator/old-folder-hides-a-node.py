@@ -1,4 +1,4 @@
-"""`gridlog host` must start its machine's nodes after the steps of "New addresses" in docs/operating.md.
+"""`gridlog host` must start its machine's nodes after the steps of "New addresses" in docs/changing.md.
 
 A replica is replaced on its own machine, and the old folder stays. Every machine then gets a new address. The entry
 in `[addresses]` is taken out once the cluster serves, and the machines are restarted. The new replica must run.

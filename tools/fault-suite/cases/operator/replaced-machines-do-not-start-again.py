@@ -1,7 +1,7 @@
 """A cluster whose first machines have all been replaced must start again after a full stop.
 
 Three machines run `gridlog host`. Each is replaced with `gridlog member replace --host`, and the new ones are put in
-`seeds`, as docs/operating.md asks. Then every machine is stopped, as by a power cut or for an upgrade, and `gridlog
+`seeds`, as docs/changing.md asks. Then every machine is stopped, as by a power cut or for an upgrade, and `gridlog
 host` is started on each, again and again as the service would. The cluster must serve its file within 30 s.
 
 CONTROL=1 keeps one of the first machines.

@@ -1,7 +1,7 @@
 """A cluster that was stopped during a `member move` must serve at new addresses, with all its nodes.
 
 Every node is killed once the acceptors have written the change, and before they have synced it. The
-operator then follows "New addresses" in docs/operating.md. CONTROL=1 lets the move finish first.
+operator then follows "New addresses" in docs/changing.md. CONTROL=1 lets the move finish first.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-"""No replica of a full shard may be resident in more memory than docs/operating.md states.
+"""No replica of a full shard may be resident in more memory than docs/memory.md states.
 
 The test `a_full_shard_refuses_to_grow_stays_within_its_memory_and_grows_again_after_deletes` once
 saw 409 MiB against 384, on a machine that was short of processor time. The case

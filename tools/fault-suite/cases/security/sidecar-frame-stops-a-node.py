@@ -17,7 +17,7 @@ from harness.programs import peak_mib
 from harness.wire import blob, var
 
 FRAME, FRAME_BYTES, PATIENCE_S = os.environ.get("FRAME", "batches"), 1000 if CONTROL else 12_000_000, 20
-# What docs/security.md allows a role, and some room for a debug build.
+# What docs/memory.md allows a role, and some room for a debug build.
 MOST_MIB = 128 + 64
 
 

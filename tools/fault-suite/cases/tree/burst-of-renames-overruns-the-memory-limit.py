@@ -15,7 +15,7 @@ from harness.load import long_names
 from harness.programs import peak_mib
 
 LIMIT, VOLUMES, EACH, CHILDREN = 256, 5, 100, 2400
-PROMISED = LIMIT + 128  # docs/operating.md, "What the process takes"
+PROMISED = LIMIT + 128  # docs/memory.md, "What the process takes"
 
 
 def meek_client(cluster):

@@ -12,7 +12,7 @@ from harness.cluster import ONE_OF_EACH, Launched
 from harness.programs import peak_mib
 
 LIMIT, PARTITIONS, DEPTH = 64, 200, 2000
-PROMISED = LIMIT + 128  # docs/operating.md, "What the process takes"
+PROMISED = LIMIT + 128  # docs/memory.md, "What the process takes"
 
 
 def scenario():

@@ -12,7 +12,7 @@ from harness.cluster import ONE_OF_EACH, Launched
 from harness.load import long_names
 from harness.programs import peak_mib, resident_mib
 
-PROMISED, ENOUGH = 128, 3000  # MiB. docs/security.md, "The most memory that a node takes"
+PROMISED, ENOUGH = 128, 3000  # MiB. docs/memory.md, "The most memory that a node takes"
 ROUNDS = 60
 
 

@@ -15,7 +15,7 @@ use tokio_rustls::TlsConnector;
 use super::security::secured;
 use super::*;
 
-/// What `docs/gateway.md` states for a gateway that one name is using.
+/// What `docs/limits.md` states for a gateway that one name is using.
 const MOST_RESIDENT_BYTES: u64 = (128 + 512) << 20;
 const CALLS: usize = 1000;
 

@@ -29,16 +29,16 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     ensure!(
         !verdict.has_another_log(),
         "THE LOG HAS BEGUN AGAIN; keep the folders of the replicas of the earlier log, which may be \
-         its only copy, and see \"If the log has begun again\" in docs/operating.md"
+         its only copy, and see \"If the log has begun again\" in docs/troubleshooting.md"
     );
     ensure!(
         verdict.shards.iter().all(|shard| shard.altered.is_empty()),
         "A REPLICA'S MEMORY WAS ALTERED, so it may have given wrong answers; it is loading its disk \
-         again, and see \"If memory goes bad\" in docs/operating.md"
+         again, and see \"If memory goes bad\" in docs/troubleshooting.md"
     );
     ensure!(
         !verdict.differs(),
-        "REPLICAS DIFFER; delete nothing, and see \"If replicas differ\" in docs/operating.md"
+        "REPLICAS DIFFER; delete nothing, and see \"If replicas differ\" in docs/troubleshooting.md"
     );
     ensure!(
         verdict.agrees(),

@@ -135,7 +135,7 @@ fn sources(now: &Membership, next: &Membership, health: &Health) -> Result<(), S
         if before.map.held_by(shard).union(&kept) != kept {
             return Err(format!(
                 "{} differs from its peers, so nothing is moved off shard {shard}; first follow 'If \
-                 replicas differ' in docs/operating.md",
+                 replicas differ' in docs/troubleshooting.md",
                 now.name_of(node)
             ));
         }

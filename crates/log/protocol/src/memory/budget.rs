@@ -2,7 +2,7 @@
 
 const MIB: u64 = 1 << 20;
 
-/// The sizes that follow from the limit on a replica's state. `docs/operating.md` has the table.
+/// The sizes that follow from the limit on a replica's state. `docs/internals/admission.md` has the table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
     pub state_bytes: u64,
@@ -65,7 +65,7 @@ impl Budget {
 mod tests {
     use super::*;
 
-    /// These are the columns of the table in `docs/operating.md`.
+    /// These are the columns of the table in `docs/internals/admission.md`.
     #[test]
     fn the_budgets_are_as_documented() {
         let in_mib = |limit_mib: u64| {

@@ -74,14 +74,14 @@ impl LogCheck {
             return Some(format!(
                 "ANOTHER LOG: this replica's folder has files of both log {own} and log {stray}; \
                  it has stopped, and they may be the only copy of the earlier log (see \"If the \
-                 log has begun again\" in docs/operating.md)"
+                 log has begun again\" in docs/troubleshooting.md)"
             ));
         }
         let (own, other) = self.own.zip(self.acceptors).filter(|_| self.is_mismatch())?;
         Some(format!(
             "ANOTHER LOG: this replica followed log {own} and has met log {other}, so the \
              acceptors were formatted again; it has stopped, and its data folder may hold the \
-             only copy of the earlier log (see \"If the log has begun again\" in docs/operating.md)"
+             only copy of the earlier log (see \"If the log has begun again\" in docs/troubleshooting.md)"
         ))
     }
 }

@@ -182,7 +182,7 @@ impl StateHashes {
             Verdict::Outvoted(slot) => Some(format!(
                 "DIVERGED: most of the shard differs from this replica at slot {slot}, so it has \
                  stopped answering; stop it, move its `replica` folder aside and keep that, and \
-                 start it again (see \"If replicas differ\" in docs/operating.md)"
+                 start it again (see \"If replicas differ\" in docs/troubleshooting.md)"
             )),
         }
     }

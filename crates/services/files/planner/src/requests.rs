@@ -28,7 +28,7 @@ pub enum Error {
     #[error("the cluster's answer cannot be read; run matching releases of gridlog")]
     Unreadable,
     #[error(
-        "a replica differs from its peers; first follow 'If replicas differ' in docs/operating.md"
+        "a replica differs from its peers; first follow 'If replicas differ' in docs/troubleshooting.md"
     )]
     Diverged,
 }

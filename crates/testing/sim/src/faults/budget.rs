@@ -52,7 +52,7 @@ impl Budget {
         !self.has_bad_votes(node.id) || self.reformatted == Some(node.id) && !has_shared_seat
     }
 
-    /// `docs/operating.md` promises to catch a second format if the first election with the new disk
+    /// `docs/internals/fault-model.md` promises to catch a second format if the first election with the new disk
     /// hears an acceptor that remembers the old one. That is certain if all of its peers do.
     pub fn allows_second_format(
         &self,

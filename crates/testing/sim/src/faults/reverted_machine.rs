@@ -1,7 +1,7 @@
 //! A running machine is put back to a snapshot of its memory and disks.
 //!
 //! A process cannot be copied, but a seed repeats it. So the snapshot is the same world, run only up to
-//! that moment. The machine then stays within what `docs/guarantees.md` says the pulses can do: each of
+//! that moment. The machine then stays within what `docs/internals/fault-model.md` says the pulses can do: each of
 //! its nodes meets a peer that can tell it, unless the machine is rebooted first.
 
 use std::collections::BTreeSet;

@@ -10,7 +10,7 @@ use gridlog_protocol::{Ballot, Context, Effect, Epoch, Time};
 use crate::env::Env;
 use crate::oracle::{AcceptorAudit, Verdict};
 
-/// For how long `docs/guarantees.md` says that word of a later epoch is remembered.
+/// For how long `docs/internals/fault-model.md` says that word of a later epoch is remembered.
 const REMEMBERED_PATIENCES: u32 = 10;
 
 #[derive(Default)]

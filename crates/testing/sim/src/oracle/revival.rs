@@ -1,7 +1,7 @@
 //! Watches for elections in an epoch that has ended.
 //!
 //! Such an election is harmless if a promiser still holds its vote for the change that ended the
-//! epoch. If none does, it revives the past grid. `docs/guarantees.md` gives three conditions under
+//! epoch. If none does, it revives the past grid. `docs/internals/fault-model.md` gives three conditions under
 //! which that cannot be prevented, and this checks those three and no others.
 //!
 //! A change that was retried may have been chosen in two columns. One of them can then forget it

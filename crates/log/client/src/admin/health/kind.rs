@@ -102,7 +102,7 @@ impl Kind {
             }
             Kind::LogBeganAgain => {
                 "Stop the cluster and copy this replica's folder somewhere safe. Then follow 'If \
-                 the log has begun again' in docs/operating.md."
+                 the log has begun again' in docs/troubleshooting.md."
             }
             Kind::AcceptorDiskFull => {
                 "Make room on its disk, but never delete its files. Mend any shard that is down, \
@@ -117,7 +117,7 @@ impl Kind {
             Kind::ZoneDown => {
                 "Bring back the zone's power or network, and its nodes catch up by themselves. Until \
                  then, ask `gridlog health --may-stop` before you stop any other node. If the zone is \
-                 gone for good, follow 'If a zone is lost' in docs/operating.md."
+                 gone for good, follow 'If a zone is lost' in docs/troubleshooting.md."
             }
             Kind::Healing => {
                 "Nothing need be done. Afterwards, replace any spare that has been used."
@@ -173,7 +173,7 @@ impl Kind {
             }
             Kind::NodeDown => {
                 "Read its log and start it again. If its machine is lost, use `gridlog member \
-                 replace`, or 'New addresses' in docs/operating.md if no leader or no proxy leader \
+                 replace`, or 'New addresses' in docs/changing.md if no leader or no proxy leader \
                  is left. If `gridlog healing` is on and shows spares, an acceptor or a replica is \
                  replaced unasked."
             }

@@ -135,7 +135,7 @@ fn enlarge<'a>(op: Op<'a>, rng: &mut StdRng, longer: &'a mut String) -> Op<'a> {
     }
 }
 
-/// What `docs/operating.md` allows this operation to add, before the allocator's quarter.
+/// What `docs/internals/admission.md` allows this operation to add, before the allocator's quarter.
 fn allowance(op: Op<'_>, outcome: &Outcome) -> u64 {
     match (op.general(), outcome) {
         (Op::Limit { path, .. }, Ok(_)) if path.rfind('/') == Some(0) => 32,
