@@ -1,6 +1,6 @@
 """With TLS, the tenant `acme` floods the cluster with reads of the last of 16,000 empty records, through a gateway.
 
-The tenant `shop` appends one line at a time. It must wait "about as on a full cluster" (docs/internals/flow-control.md), which
+The tenant `shop` appends one line at a time. It must wait about as on a full cluster (docs/guarantees.md), which
 is taken as a median under 25 ms. CONTROL=1 floods the last of 250 records of 64 bytes.
 """
 
