@@ -117,21 +117,34 @@ fn a_host_with_data_and_no_zone_is_a_trouble_among_hosts_that_have_one() {
 fn a_node_whose_file_is_refused_is_named_with_the_line_also_if_all_have_that_file() {
     let mut reports = three_replicas();
     for node in reports.0.nodes.values_mut() {
-        node.status.as_mut().unwrap().process.revoked = RevokedNames::refused_at(12);
+        node.status.as_mut().unwrap().process.revoked = RevokedNames::RefusedAt(12);
     }
     assert!(reports.health().troubles[0].detail.starts_with("line 12 of its ca.pem is refused"));
+}
+
+#[test]
+fn a_refused_file_travels_in_the_layout_that_release_0_3_reads() {
+    use gridlog_protocol::codec;
+    let listed = |count, hash| RevokedNames::Listed(ListSummary { count, hash });
+    for (names, bytes) in
+        [(RevokedNames::RefusedAt(12), [0, 12]), (listed(0, 0), [0, 0]), (listed(2, 9), [2, 9])]
+    {
+        assert_eq!(codec::encode(&names), bytes);
+        assert_eq!(codec::decode(&bytes), Ok(names));
+    }
 }
 
 #[test]
 fn a_callers_shorter_list_may_have_a_line_that_the_nodes_lack() {
     let mut reports = three_replicas();
     for node in reports.0.nodes.values_mut() {
-        node.status.as_mut().unwrap().process.revoked = RevokedNames { count: 2, hash: 9 };
+        node.status.as_mut().unwrap().process.revoked =
+            RevokedNames::Listed(ListSummary { count: 2, hash: 9 });
     }
-    reports.0.revoked = RevokedNames { count: 2, hash: 9 };
+    reports.0.revoked = RevokedNames::Listed(ListSummary { count: 2, hash: 9 });
     reports.expect_all_well();
     for count in [1, 2] {
-        reports.0.revoked = RevokedNames { count, hash: 1 };
+        reports.0.revoked = RevokedNames::Listed(ListSummary { count, hash: 1 });
         reports.expect(Severity::Warning, &["revocation_missing the caller"]);
     }
 }

@@ -11,7 +11,8 @@ use gridlog_log_client::admin::{Error, NodeReport, Survey};
 use gridlog_protocol::grid::Standing;
 use gridlog_protocol::wire::planner::{FailingVolume, PlannerStatus};
 use gridlog_protocol::wire::status::{
-    AcceptorStatus, LeaderStatus, ReplicaStatus, RequestCounts, RevokedNames, StateHash, Status,
+    AcceptorStatus, LeaderStatus, ListSummary, ReplicaStatus, RequestCounts, RevokedNames,
+    StateHash, Status,
 };
 use gridlog_protocol::{Grid, LogFormat, Member, Membership, Placement, Role, ShardId, Slot};
 use strum::VariantArray;
@@ -499,7 +500,8 @@ fn an_authority_is_one_trouble_in_its_last_month() {
 
 #[test]
 fn a_node_that_lacks_a_revocation_is_a_trouble_whoever_else_has_it() {
-    let (mut reports, one) = (Reports::new(), RevokedNames { count: 1, hash: 7 });
+    let (mut reports, one) =
+        (Reports::new(), RevokedNames::Listed(ListSummary { count: 1, hash: 7 }));
     reports.0.revoked = one;
     let names: Vec<_> = reports.0.nodes.values().map(|it| it.member.name.clone()).collect();
     names.iter().for_each(|name| reports.status(name).process.revoked = one);

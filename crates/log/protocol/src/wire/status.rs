@@ -73,22 +73,55 @@ pub struct ProcessStatus {
     pub synced_at_ms: Option<u64>,
 }
 
+/// What a `ca.pem` revokes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "ListSummary", into = "ListSummary")]
+pub enum RevokedNames {
+    Listed(ListSummary),
+    /// The file is refused because of this line, which counts from 1.
+    RefusedAt(u32),
+}
+
 /// Stands for a list of revoked names without showing them. A longer list is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RevokedNames {
+pub struct ListSummary {
     pub count: u32,
+    /// It is 0 for an empty list.
     pub hash: u32,
 }
 
 impl RevokedNames {
-    /// For a file that is refused because of this line. An empty list has no hash, so a reader of
-    /// format 5 takes this for a list that differs from every other.
-    pub fn refused_at(line: usize) -> RevokedNames {
-        RevokedNames { count: 0, hash: line as u32 }
+    pub fn list(self) -> Option<ListSummary> {
+        match self {
+            RevokedNames::Listed(list) => Some(list),
+            RevokedNames::RefusedAt(_) => None,
+        }
     }
+}
 
-    pub fn refused_line(self) -> Option<u32> {
-        (self.count == 0 && self.hash != 0).then_some(self.hash)
+impl Default for RevokedNames {
+    fn default() -> RevokedNames {
+        RevokedNames::Listed(ListSummary::default())
+    }
+}
+
+/// Release 0.3 reads every node's status, and knows only lists. So a refused file travels as an empty
+/// list with its line for a hash, which that release takes for a list that differs from every other.
+impl From<RevokedNames> for ListSummary {
+    fn from(names: RevokedNames) -> ListSummary {
+        match names {
+            RevokedNames::Listed(list) => list,
+            RevokedNames::RefusedAt(line) => ListSummary { count: 0, hash: line },
+        }
+    }
+}
+
+impl From<ListSummary> for RevokedNames {
+    fn from(sent: ListSummary) -> RevokedNames {
+        match sent {
+            ListSummary { count: 0, hash: line @ 1.. } => RevokedNames::RefusedAt(line),
+            list => RevokedNames::Listed(list),
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use gridlog_protocol::wire::status::RevokedNames;
+use gridlog_protocol::wire::status::{ListSummary, RevokedNames};
 use gridlog_protocol::{Principal, codec};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -112,8 +112,8 @@ impl Revoked {
         // A grant that replaces another must make the list longer, or it would not pass for later.
         let count = names.len() + labelled(&String::from_utf8_lossy(pem), GRANTED).count();
         lists.last_read = match lines::check(pem) {
-            Ok(()) => RevokedNames { count: count as u32, hash: hash as u32 },
-            Err(line) => RevokedNames::refused_at(line.number),
+            Ok(()) => RevokedNames::Listed(ListSummary { count: count as u32, hash: hash as u32 }),
+            Err(line) => RevokedNames::RefusedAt(line.number as u32),
         };
         lists.ever_read.extend(names);
         self.count.store(lists.ever_read.len(), Ordering::Release);

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use gridlog_protocol::wire::message::{Envelope, MAX_MESSAGE_BYTES, Message};
+use gridlog_protocol::wire::status::RevokedNames;
 use gridlog_protocol::{Member, NodeId, Role, codec};
 use gridlog_transport::Limits;
 use gridlog_transport::frame::FULL_BYTES;
@@ -241,12 +242,12 @@ fn a_revocation_holds_though_the_holders_file_is_missing_or_an_old_list_returns(
     std::fs::remove_file(&files.identity).unwrap();
     tls::revoke(dir.path(), "shop").unwrap();
     assert!(tls.reload().is_err());
-    assert!(tls.revoked().contains("shop") && tls.revoked().in_file().count == 1);
+    assert!(tls.revoked().contains("shop") && tls.revoked().in_file().list().unwrap().count == 1);
 
     std::fs::write(&files.authorities, old).unwrap();
     issue(dir.path(), "node-1", Kind::Node);
     assert!(tls.reload().unwrap());
-    assert!(tls.revoked().contains("shop") && tls.revoked().in_file().count == 0);
+    assert!(tls.revoked().contains("shop") && tls.revoked().in_file().list().unwrap().count == 0);
 }
 
 #[test]
@@ -262,7 +263,7 @@ fn a_file_that_comes_to_be_refused_ends_no_revocation_and_may_still_add_one() {
     let line = authority.lines().count() as u32 + 1;
     assert!(tls.reload().unwrap_err().to_string().contains(&format!("line {line} has a PEM")));
     assert!(tls.revoked().contains("shop") && tls.revoked().contains("depot"));
-    assert_eq!(tls.revoked().in_file().refused_line(), Some(line));
+    assert_eq!(tls.revoked().in_file(), RevokedNames::RefusedAt(line));
     assert!(matches!(Tls::load(files), Err(TlsError::BadLine(..))));
     assert!(matches!(tls::revoke(dir.path(), "other"), Err(TlsError::BadLine(..))));
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use gridlog_cluster::Domain;
 use gridlog_protocol::membership::Flag;
-use gridlog_protocol::wire::status::{ReplicaStatus, SILENT_SECONDS, Status};
+use gridlog_protocol::wire::status::{ReplicaStatus, RevokedNames, SILENT_SECONDS, Status};
 use gridlog_protocol::{NodeId, Slot};
 
 use super::{Finding, Kind, STALL, some_of};
@@ -74,17 +74,19 @@ fn silent_divergence(survey: &Survey) -> impl Iterator<Item = Finding> {
 fn missing_revocations(survey: &Survey) -> impl Iterator<Item = Finding> {
     let servers = survey.up().filter(|(_, member, _)| member.is_trusted());
     let lists = servers.map(|(.., status)| status.process.revoked).chain([survey.revoked]);
-    let latest = lists.filter(|it| it.refused_line().is_none()).max().unwrap_or_default();
+    let latest =
+        RevokedNames::Listed(lists.filter_map(RevokedNames::list).max().unwrap_or_default());
     let of_nodes = survey.up().map(|(_, member, status)| (&*member.name, status.process.revoked));
     // A count and a hash cannot show that the longest list has every line of the asker's.
-    let asker = (survey.revoked.count > 0).then_some(("the caller", survey.revoked));
+    let asker_has_names = survey.revoked.list().is_some_and(|list| list.count > 0);
+    let asker = asker_has_names.then_some(("the caller", survey.revoked));
     of_nodes.chain(asker).filter(move |&(_, list)| list != latest).map(|(name, list)| {
-        let detail = match list.refused_line() {
-            Some(line) => format!(
+        let detail = match list {
+            RevokedNames::RefusedAt(line) => format!(
                 "line {line} of its ca.pem is refused, so that line may revoke nothing, and the node \
                  cannot start again; its log says why"
             ),
-            None => "its ca.pem has other revocations or grants than the longest list".into(),
+            RevokedNames::Listed(_) => "its ca.pem has other revocations or grants than the longest list".into(),
         };
         Finding::new(Kind::RevocationMissing, name, detail)
     })
