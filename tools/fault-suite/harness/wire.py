@@ -14,7 +14,8 @@ VERSION = int(re.search(r"WIRE_VERSION: u16 = (\d+)", HANDSHAKE)[1])
 # The oldest and the newest log format that is served.
 FORMATS = bytes([4, 5])
 # A request with the tag 2, and its refusal.
-OPEN_SESSION, UNAVAILABLE = b"\2\2", b"\1\2\1"
+OPEN_SESSION, UNAVAILABLE = b"\x09\2", b"\1\2\1"
+CONFIRM_SESSION = 12
 TCP_ESTABLISHED = 1
 MESSAGES = open("crates/log/protocol/src/wire/message.rs").read().split("pub enum Message {")[1]
 INTRODUCTION = re.findall(r"(?m)^    (\w+)", MESSAGES).index("Introduction")
@@ -168,6 +169,8 @@ class Session:
             self.line.send(OPEN_SESSION)
         assert opened.take(2) == b"\2\2", f"no session is opened: {opened.data!r}"
         self.client = opened.var()
+        self.line.send(var(CONFIRM_SESSION, 2, self.client))
+        assert (confirmed := self.line.receive()).data == b"\0\2\0", f"it is not confirmed: {confirmed.data!r}"
 
     def write(self, partitions, command, floor=None):
         """The next write's request. Unless a floor is given, it claims to be its session's oldest."""

@@ -114,12 +114,12 @@ impl Rights {
             Request::Admin { .. } => *self == Rights::Admin,
             Request::ActFor { .. } => *self == Rights::Gateway,
             // Only replicas know who owns a session, so they check that.
-            Request::OpenSession { .. }
-            | Request::OpenProvisionalSession { .. }
+            Request::OpenProvisionalSession { .. }
             | Request::Renew { .. }
             | Request::ConfirmSession { .. }
             | Request::CloseSession { .. } => self.include_sessions(),
             Request::Hello { .. } | Request::Attach { .. } | Request::Membership { .. } => true,
+            Request::Retired { .. } => false,
         }
     }
 

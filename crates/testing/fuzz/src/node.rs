@@ -119,7 +119,7 @@ impl Node {
         node.run(3, Duration::from_millis(100));
         node.host.on_client_open(CONN, Credentials::UNAUTHENTICATED);
         node.host.on_request(CONN, Request::Attach { unbatcher: ME, conn: CONN });
-        node.host.on_request(CONN, Request::OpenSession { tag: Tag(0) });
+        node.host.on_request(CONN, Request::OpenProvisionalSession { tag: Tag(0) });
         node.run(2, Duration::from_millis(10));
         match codec::decode(&node.answers[0].1) {
             Ok(Response::SessionOpened { client, .. }) => (node, client),

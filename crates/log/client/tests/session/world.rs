@@ -357,7 +357,7 @@ impl World {
             Request::OpenProvisionalSession { tag } if self.is_out_of_sessions => {
                 self.result(link, &Response::Refused { tag, why: Refusal::TooManySessions }, 1);
             }
-            Request::OpenSession { .. } => panic!("a resend would leave a spare session for long"),
+            Request::Retired { .. } => panic!("no node serves it"),
             Request::ConfirmSession { tag, client } => {
                 self.confirmed.push(client);
                 self.result(link, &Response::Result { tag, result: &[] }, 1);

@@ -25,7 +25,6 @@ fn writes(command: &[u8]) -> Vec<Request<'_>> {
 fn about_sessions() -> Vec<Request<'static>> {
     let (tag, client, floor) = (TAG, ClientId(1), Seq(0));
     vec![
-        Request::OpenSession { tag },
         Request::OpenProvisionalSession { tag },
         Request::ConfirmSession { tag, client },
         Request::CloseSession { tag, client },

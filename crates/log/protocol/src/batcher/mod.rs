@@ -103,12 +103,7 @@ impl Client {
             return Err(Refusal::Overloaded);
         }
         self.unclosed_sessions.spend(1.0, cx.now);
-        Ok(match request {
-            Request::OpenSession { .. } => {
-                Broadcast::OpenSession { reply_to, responder, principal }
-            }
-            _ => Broadcast::OpenProvisionalSession { reply_to, responder, principal },
-        })
+        Ok(Broadcast::OpenProvisionalSession { reply_to, responder, principal })
     }
 
     /// Logs that the session is alive, unless that was done a moment ago.

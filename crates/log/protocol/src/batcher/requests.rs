@@ -163,7 +163,7 @@ impl Batcher {
                 self.check_positions(width, cx)?;
                 self.bill_for_write(route, price::POSITION * width as usize, command.len(), cx)?
             }
-            Request::OpenSession { .. } | Request::OpenProvisionalSession { .. } => {
+            Request::OpenProvisionalSession { .. } => {
                 self.check_positions(1, cx)?;
                 self.bill_for_broadcasts(1, cx)
             }

@@ -48,7 +48,8 @@ pub enum Request<'a> {
         #[serde(borrow, with = "serde_bytes")]
         query: &'a [u8],
     },
-    OpenSession {
+    /// Holds the number of a request that no client of release 0.2 or later sends. It is denied.
+    Retired {
         tag: Tag,
     },
     /// Keeps an idle session alive; writes do so by themselves. It has no response.
@@ -145,7 +146,7 @@ impl Request<'_> {
             Request::Write { tag, .. }
             | Request::Read { tag, .. }
             | Request::ReadMany { tag, .. }
-            | Request::OpenSession { tag }
+            | Request::Retired { tag }
             | Request::OpenProvisionalSession { tag }
             | Request::ConfirmSession { tag, .. }
             | Request::CloseSession { tag, .. }

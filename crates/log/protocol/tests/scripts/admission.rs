@@ -80,13 +80,25 @@ fn a_session_is_opened_through_a_batcher_that_has_yet_to_hear_that_the_replicas_
     c.heal();
     assert!(c.host("b1").is_cut_off());
 
-    let open = c.request(client, |tag| Request::OpenSession { tag });
+    let open = c.request(client, |tag| Request::OpenProvisionalSession { tag });
     c.run_ms(500);
     // These replicas keep no sessions, so the only possible answer is a refusal.
     assert_eq!(c.reply(open), None);
     let batches = c.log("r1").iter().flat_map(|value| value.batches());
     let mut records = batches.flat_map(|batch| codec::decode_each(&batch.broadcast));
-    assert!(records.any(|it| matches!(it, Ok(Broadcast::OpenSession { .. }))));
+    assert!(records.any(|it| matches!(it, Ok(Broadcast::OpenProvisionalSession { .. }))));
+}
+
+#[test]
+fn the_retired_request_is_refused_and_its_neighbours_keep_their_numbers() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    let client = c.connect("b1", 0);
+    let retired = c.request(client, |tag| Request::Retired { tag });
+    assert_eq!(c.wait_for(retired), Reply::Refused(Refusal::Denied));
+    let tag = gridlog_protocol::Tag(7);
+    assert_eq!(codec::encode(&Request::Retired { tag }), [2, 7]);
+    assert_eq!(codec::encode(&Request::OpenProvisionalSession { tag }), [9, 7]);
 }
 
 #[test]
@@ -117,7 +129,7 @@ fn a_session_is_refused_once_every_shard_has_been_down_for_a_second() {
     let client = c.connect("b1", 0);
     c.isolate("r");
     c.run_ms(1500);
-    let open = c.request(client, |tag| Request::OpenSession { tag });
+    let open = c.request(client, |tag| Request::OpenProvisionalSession { tag });
     assert_eq!(c.wait_for(open), Reply::Refused(Refusal::Unavailable));
 }
 

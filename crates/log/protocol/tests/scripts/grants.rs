@@ -224,7 +224,7 @@ fn a_tenant_that_offers_far_more_than_its_share_can_still_open_sessions() {
     let heavy = connect(&mut c, NOISY, 0);
     offer(&mut c, &[(heavy, 100)], 150);
     let flood: Vec<_> = (0..100).map(|_| c.write_as(heavy, "x")).collect();
-    let open = c.request(heavy, |tag| Request::OpenSession { tag });
+    let open = c.request(heavy, |tag| Request::OpenProvisionalSession { tag });
     offer(&mut c, &[(heavy, 100)], 20);
     assert_eq!((refused(&c, &flood) > 0, refused(&c, &[open])), (true, 0));
 }
@@ -395,7 +395,7 @@ fn requests_that_are_held_or_in_flight_when_the_membership_changes_are_all_answe
 #[test]
 fn a_flood_of_session_requests_is_held_to_the_window() {
     let kinds: [fn(Tag) -> Request<'static>; 3] = [
-        |tag| Request::OpenSession { tag },
+        |tag| Request::OpenProvisionalSession { tag },
         |tag| Request::CloseSession { tag, client: ClientId(1) },
         |tag| Request::Renew { client: ClientId(tag.0), floor: Seq(1) },
     ];

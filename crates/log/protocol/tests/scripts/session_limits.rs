@@ -8,7 +8,7 @@ use crate::harness::{Client, Cluster, MAJORITY, Reply};
 const DAY_MS: u64 = 24 * 3_600_000;
 
 fn open(tag: Tag) -> Request<'static> {
-    Request::OpenSession { tag }
+    Request::OpenProvisionalSession { tag }
 }
 
 fn close(tag: Tag) -> Request<'static> {

@@ -50,7 +50,7 @@ fn no_kind_of_request_is_free() {
         Request::Membership { tag: TAG },
         Request::Attach { unbatcher: NodeId(0), conn: ConnId(0) },
         Request::ActFor { principal: Principal(2) },
-        Request::OpenSession { tag: TAG },
+        Request::OpenProvisionalSession { tag: TAG },
         Request::Renew { client: ClientId(1), floor: Seq(1) },
     ];
     for request in requests {

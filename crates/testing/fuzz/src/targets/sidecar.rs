@@ -43,7 +43,7 @@ pub fn fuzz(input: &[u8]) {
 fn assert_serves(node: &mut Node) {
     let asked = Tag(u64::MAX);
     node.answers.clear();
-    node.host.on_request(CONN, Request::OpenSession { tag: asked });
+    node.host.on_request(CONN, Request::OpenProvisionalSession { tag: asked });
     let is_served = (0..100).any(|_| {
         node.run(1, Duration::from_millis(5));
         let mut answers = node.answers.iter().flat_map(|(_, frame)| codec::decode_each(frame));

@@ -304,7 +304,8 @@ async fn session_churn(attacker: &Attacker) -> Result<()> {
     loop {
         for pair in &mut pairs {
             let close = |id| Request::CloseSession { tag: TAG, client: ClientId(id) };
-            let mut requests = vec![Request::OpenSession { tag: TAG }; CHURNED_SESSIONS as usize];
+            let mut requests =
+                vec![Request::OpenProvisionalSession { tag: TAG }; CHURNED_SESSIONS as usize];
             requests.extend((next..next + CHURNED_SESSIONS).map(close));
             next += CHURNED_SESSIONS;
             pair.batcher.send(&encode_all(&requests)).await?;
@@ -324,7 +325,7 @@ async fn stored_results(attacker: &Attacker) -> Result<()> {
 }
 
 async fn sessions(attacker: &Attacker) -> Result<()> {
-    attacker.flood(&Request::OpenSession { tag: TAG }).await
+    attacker.flood(&Request::OpenProvisionalSession { tag: TAG }).await
 }
 
 async fn fill(attacker: &Attacker) -> Result<()> {

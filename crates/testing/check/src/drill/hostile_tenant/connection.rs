@@ -122,7 +122,9 @@ impl Pair {
     /// Asks for a session until it gets one.
     pub async fn open_session(&mut self) -> Result<ClientId> {
         loop {
-            self.batcher.send(&codec::encode(&Request::OpenSession { tag: Tag(0) })).await?;
+            self.batcher
+                .send(&codec::encode(&Request::OpenProvisionalSession { tag: Tag(0) }))
+                .await?;
             if let Some(client) = self.unbatcher.next_session().await? {
                 return Ok(client);
             }
