@@ -79,6 +79,12 @@ def exceeds(measured: float, bound: float) -> bool:
     return measured > bound
 
 
+def percent_below(answered: float, least: float) -> bool:
+    """The same for a percentage that should be 100. Its margin is that of what is missing."""
+    note_margin(100 - answered, 100 - least)
+    return answered < least
+
+
 def note_margin(measured: float, bound: float) -> None:
     """Keeps the highest share of its bound that each line of the case has used."""
     stack = traceback.walk_stack(sys._getframe())

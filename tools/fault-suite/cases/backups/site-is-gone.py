@@ -12,7 +12,7 @@ import shutil
 import time
 
 from harness.archives import PLACE, Bucket, catch_up, follow, runbook, type_in
-from harness.case import CONTROL, main, now, wait_for
+from harness.case import CONTROL, exceeds, main, now, wait_for
 from harness.cluster import SMALL, THREE_HOSTS, Cluster, Launched
 from harness.programs import end, site
 
@@ -68,7 +68,7 @@ def scenario():
     lost_s = max((gone_at - at for name, (_, at) in written.items() if name not in found), default=0)
     how = "" if is_prefix else ", wrongly"
     said = f"{len(found)} of {len(written)} files came back{how}, and {lost_s:.1f} s were lost"
-    return not is_prefix or lost_s > (0 if CONTROL else 5), said
+    return not is_prefix or exceeds(lost_s, 0 if CONTROL else 5), said
 
 
 main(scenario)

@@ -10,7 +10,7 @@ import subprocess
 import threading
 import time
 
-from harness.case import CONTROL, main, need, say, wait_for
+from harness.case import CONTROL, exceeds, main, need, say, wait_for
 from harness.cluster import SMALL, NodeByNode
 from harness.programs import peak_mib
 
@@ -44,7 +44,7 @@ def scenario():
                 say(name, "has read its disk in", peak_mib(cluster.running[name].pid), "MiB")
             wait_for(20, lambda: cluster.is_voter(name), f"{name} does not vote")
             peaks.append(need(peak_mib(cluster.running[name].pid), f"{name} has ended"))
-        return max(peaks) > BOUND_MIB, f"the acceptors' peaks were {peaks} MiB, against a bound of {BOUND_MIB}"
+        return exceeds(max(peaks), BOUND_MIB), f"the acceptors' peaks were {peaks} MiB, against a bound of {BOUND_MIB}"
 
 
 main(scenario)

@@ -7,7 +7,7 @@ import asyncio
 import os
 import signal
 
-from harness.case import CONTROL, main, now
+from harness.case import CONTROL, exceeds, main, now
 from harness.cluster import SMALL, Launched
 from harness.languages import gridlog
 
@@ -23,7 +23,7 @@ async def work(cluster, files):
     await asyncio.gather(files.lease("/live/f", 30), files.watch("/live"))
     took = now() - began
     await stuck
-    return took > 4, f"with a timeout of 2 s, a lease and a watch on the live shard took {took:.1f} s"
+    return exceeds(took, 4), f"with a timeout of 2 s, a lease and a watch on the live shard took {took:.1f} s"
 
 
 def scenario():

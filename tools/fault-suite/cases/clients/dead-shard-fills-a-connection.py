@@ -8,7 +8,7 @@ CONTROL=1 sends only a few.
 
 import time
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import NodeByNode
 from harness.languages import stub
 
@@ -31,7 +31,7 @@ def scenario():
         took = time.monotonic() - began
         errors = {dict(call.exception().trailing_metadata()).get("gridlog-error") for call in doomed}
         need(errors == {"unavailable"}, f"the calls for the dead shard gave {errors}")
-        return took > 5, f"behind {CALLS} calls for a dead shard, one for a healthy shard took {took:.2f} s"
+        return exceeds(took, 5), f"behind {CALLS} calls for a dead shard, one for a healthy shard took {took:.2f} s"
 
 
 main(scenario)

@@ -10,7 +10,7 @@ import contextlib
 import os
 import signal
 
-from harness.case import CONTROL, main, now
+from harness.case import CONTROL, exceeds, main, now
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.languages import gridlog
 
@@ -35,7 +35,7 @@ def scenario():
             with contextlib.suppress(gridlog.errors.LeaseHeld):
                 files.delete(path, recursive=True)
             took[path] = round(now() - began, 1)
-        return max(took.values()) > TIMEOUT, f"with a timeout of {TIMEOUT} s, the deletes took {took}"
+        return exceeds(max(took.values()), TIMEOUT), f"with a timeout of {TIMEOUT} s, the deletes took {took}"
 
 
 main(scenario)

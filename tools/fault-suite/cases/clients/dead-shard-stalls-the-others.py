@@ -5,7 +5,7 @@ as before.
 CONTROL=1 turns `retry_refusals` off.
 """
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, exceeds, main
 from harness.load import Dedicated, Load, loaded
 
 
@@ -22,7 +22,7 @@ def scenario():
         cluster.kill(*cluster.named("replica-1"))
         load.finish().show()
     idle = sum(load.answered(second, second + 1) < 5 for second in range(8, 28))
-    return idle > 2 or load.mean_ms(8, 28) > 500, (
+    return exceeds(idle, 2) or exceeds(load.mean_ms(8, 28), 500), (
         f"the healthy shard answered next to nothing in {idle} of 20 seconds, and its answers took "
         f"{load.mean_ms(8, 28)} ms on average"
     )

@@ -10,7 +10,7 @@ import subprocess
 import threading
 import time
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, exceeds, main
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.languages import gridlog
 
@@ -35,7 +35,7 @@ def scenario():
             if not CONTROL:
                 os.waitpid(os.fork() or os._exit(0), 0)
         after = descriptors()
-        return after[0] > before[0] + 5, f"the descriptors of gateway and client went from {before} to {after}"
+        return exceeds(after[0] - before[0], 5), f"the descriptors of gateway and client went from {before} to {after}"
 
 
 main(scenario)

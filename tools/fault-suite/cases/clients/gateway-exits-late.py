@@ -9,7 +9,7 @@ import signal
 import socket
 import time
 
-from harness.case import CONTROL, main, now
+from harness.case import CONTROL, exceeds, main, now
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.languages import stub
 
@@ -27,7 +27,7 @@ def scenario():
         began = now()
         gateway.terminate()
         gateway.wait(30)
-        return now() - began > 11.5, f"it exited after {now() - began:.1f} s"
+        return exceeds(now() - began, 11.5), f"it exited after {now() - began:.1f} s"
 
 
 main(scenario)

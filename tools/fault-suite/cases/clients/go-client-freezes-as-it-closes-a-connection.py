@@ -10,7 +10,7 @@ It demands that no call takes over 3 s: a call is retried "until its context end
 import re
 import subprocess
 
-from harness.case import CONTROL, main, need, shell
+from harness.case import CONTROL, exceeds, main, need, shell
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.languages import go_program
 from harness.network import firewall
@@ -68,7 +68,7 @@ def scenario():
         print(file=go.stdin, flush=True)
         slowest, small = map(float, need(go.stdout.readline(), "the Go program has ended").split())
         return (
-            slowest > 3,
+            exceeds(slowest, 3),
             f"with deadlines of 2 s, the slowest call took {slowest:.1f} s, and of one byte {small:.1f} s",
         )
 

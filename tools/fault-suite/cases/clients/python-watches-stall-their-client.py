@@ -11,7 +11,7 @@ import collections
 import os
 import time
 
-from harness.case import CONTROL, main, now, say
+from harness.case import CONTROL, exceeds, main, now, say
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.languages import gridlog
 
@@ -59,8 +59,8 @@ async def run(address, gateway):
     before = time.process_time()
     await asyncio.sleep(15)
     cores = (time.process_time() - before) / 15
-    is_busy = cores > 0.25 and (CONTROL or "WATCHES" not in os.environ)
-    return opened < WATCHES or bool(+failures) or max(took) > 1 or is_busy, (
+    is_busy = exceeds(cores, 0.25) and (CONTROL or "WATCHES" not in os.environ)
+    return opened < WATCHES or bool(+failures) or exceeds(max(took), 1) or is_busy, (
         f"{state()}, {cores:.2f} cores while idle, failures: {dict(+failures)}"
     )
 

@@ -9,7 +9,7 @@ CONTROL=1 kills nothing.
 import resource
 import time
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, main, percent_below
 from harness.load import Dedicated, Load, loaded
 
 SESSIONS = 8000
@@ -29,7 +29,9 @@ def scenario():
         for name in victims:
             cluster.start(name)
         answered = load.finish().show().answered(30, 45)
-    return answered < 80, f"from 26 to 41 s after the nodes were back, {answered}% of the requests were answered"
+    return percent_below(answered, 80), (
+        f"from 26 to 41 s after the nodes were back, {answered}% of the requests were answered"
+    )
 
 
 main(scenario)

@@ -10,7 +10,7 @@ import asyncio
 import threading
 import time
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, main, percent_below
 from harness.load import Dedicated, Load, loaded
 
 DELAY = (35 if CONTROL else 25.5) / 1000
@@ -60,7 +60,7 @@ def scenario():
         load.at(3)
         is_far.set()
         answered = load.finish().show().answered(6, 14)
-    return answered < 90, (
+    return percent_below(answered, 90), (
         f"from 3 to 11 s after the round trip became about {round(DELAY * 2000) + 1} ms, {answered}% of 5,000 "
         "requests a second were answered"
     )

@@ -14,7 +14,7 @@ import time
 
 import grpc
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import Launched
 from harness.languages import stub
 from harness.programs import peak_mib, resident_mib
@@ -82,7 +82,7 @@ def resume_in_turn(cluster):
 def scenario():
     with Launched("--shards", "2", "--replicas", "1", "--lanes", "8") as cluster:
         together, in_turn = resume_together(cluster), resume_in_turn(cluster)
-        return max(together, in_turn) > PROMISED_MIB + ALLOWANCE_MIB, (
+        return exceeds(max(together, in_turn), PROMISED_MIB + ALLOWANCE_MIB), (
             f"watchers that resumed together took a gateway to {together} MiB, and idle ones that had caught up "
             f"to {in_turn} MiB; its stated bound is {PROMISED_MIB} MiB"
         )

@@ -8,7 +8,7 @@ CONTROL=1 leaves the log with room.
 
 import os
 
-from harness.case import CONTROL, main, need, now, short
+from harness.case import CONTROL, exceeds, main, need, now, short
 from harness.cluster import A_HOST_FOR_EACH_NODE, SMALL, Hosts
 
 
@@ -32,7 +32,7 @@ def scenario():
         for number in range(1, 11):
             began = now()
             done = cluster.attempt("member", "add", "acceptor", "--address", f"127.0.2.{number}:7400", "--no-wait")
-            if done.returncode or now() - began > 15:
+            if done.returncode or exceeds(now() - began, 15):
                 return (
                     True,
                     f"change {number} took {now() - began:.0f} s, and gave {done.returncode}: {short(done.stderr)}",

@@ -7,7 +7,7 @@ must get its third replica, or `health` must say that healing is blocked. With C
 import contextlib
 import time
 
-from harness.case import CONTROL, main, say, wait_for, within
+from harness.case import CONTROL, exceeds, main, say, wait_for, within
 from harness.layouts import small, troubles, zoned
 
 
@@ -32,7 +32,7 @@ def scenario():
         is_rebuilt = within(20, lambda: (nodes := cluster.nodes()) and old not in nodes, pause=1)
         starts = cluster.log(spare).count("started")
         say(troubles(cluster), cluster.log(spare)[-1500:])
-        return not is_rebuilt or starts > 5, (
+        return not is_rebuilt or exceeds(starts, 5), (
             f"{old} was {'' if is_rebuilt else 'not '}replaced in 20 s; {spare} started {starts} times, and logged "
             f"{len(cluster.log(spare)) >> 10} KiB; `health` gives {cluster.health()}"
         )

@@ -9,7 +9,7 @@ first replica is killed, not starved: a worse fault.
 
 import time
 
-from harness.case import CONTROL, main, need, now, say
+from harness.case import CONTROL, exceeds, main, need, now, say
 from harness.cluster import Hosts
 from harness.load import Load, Probes, workload_file
 from harness.resources import starve, states
@@ -47,7 +47,7 @@ def scenario():
         loads = [line.rpartition("=")[2] for line in cluster.log(starved).splitlines() if "manifest_slot=" in line][1:]
         say(cluster.run("healing"))
         repairs = cluster.status()["epoch"]
-        return writes > 20, (
+        return exceeds(writes, 20), (
             f"writes stopped for {writes:.0f} s and reads for {reads:.1f} s; the healer made {repairs} changes in "
             f"{SECONDS - KILL_AT} s; the starved replica copied checkpoints of the slots {loads}"
         )

@@ -6,7 +6,7 @@ Each proxy leader has a turn at being the fourth. CONTROL=1 kills the three inst
 
 import time
 
-from harness.case import CONTROL, main, now, wait_for
+from harness.case import CONTROL, exceeds, main, now, wait_for
 from harness.cluster import A_HOST_FOR_EACH_NODE, Hosts
 from harness.load import Probes
 from harness.network import cut, heal
@@ -26,7 +26,7 @@ def scenario():
             time.sleep(4)
             start = now()
             time.sleep(3)
-            if probes.longest_gap(start, now(), "set_attr") > 2:
+            if exceeds(probes.longest_gap(start, now(), "set_attr"), 2):
                 time.sleep(17)
                 return True, (
                     f"from 4 to 24 s after only {good} could reach the leaders, writes: "

@@ -6,7 +6,7 @@ CONTROL=1 cuts no link.
 
 import time
 
-from harness.case import CONTROL, main, now
+from harness.case import CONTROL, exceeds, main, now
 from harness.cluster import Hosts
 from harness.disks import SlowSyncs
 from harness.load import Probes, bench
@@ -38,7 +38,7 @@ def scenario():
         start = now()
         time.sleep(15)
         end = now()
-        return max(probes.longest_gap(start, end, op) for op in ("set_attr", "stat")) > 4, (
+        return exceeds(max(probes.longest_gap(start, end, op) for op in ("set_attr", "stat")), 4), (
             f"from 6 to 21 s after the cut, writes: {probes.summary(start, end, 'set_attr')}; "
             f"reads: {probes.summary(start, end, 'stat')}"
         )

@@ -9,7 +9,7 @@ worse, and which the cluster goes round.
 
 import os
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, main, percent_below
 from harness.load import Dedicated, Load, loaded
 from harness.network import firewall, heal, throttle, towards
 
@@ -30,7 +30,9 @@ def scenario():
         load.at(25)
         heal()
         writes = load.finish().show().writes_against((1, 3), 8, 25)
-    return writes < 80, f"from 5 to 22 s after {proxy}'s link went bad, {writes}% of the writes were answered"
+    return percent_below(writes, 80), (
+        f"from 5 to 22 s after {proxy}'s link went bad, {writes}% of the writes were answered"
+    )
 
 
 main(scenario)

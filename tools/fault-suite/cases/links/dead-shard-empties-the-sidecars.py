@@ -12,7 +12,7 @@ import signal
 import threading
 import time
 
-from harness.case import CONTROL, SetUpFailed, main, need
+from harness.case import CONTROL, SetUpFailed, main, need, percent_below
 from harness.cluster import Hosts
 
 ROLES = "batcher batcher leader proxy acceptor acceptor acceptor replica replica replica sidecar".split()
@@ -58,7 +58,7 @@ def scenario():
         time.sleep(10)
         after = share_of_sidecar(15)
         return (
-            after < 50,
+            percent_below(after, 50),
             f"the sidecar carried {before}% of the healthy shard's writes before, and {after}% from 10 to 30 s after",
         )
 

@@ -9,7 +9,7 @@ import os
 import time
 from pathlib import Path
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, main, percent_below
 from harness.cluster import Hosts
 from harness.disks import SlowSyncs, shim
 from harness.load import Load, loaded
@@ -61,7 +61,7 @@ def scenario():
             Path(env["DEAR_FILE"]).touch()
         load.finish().show()
         answered = load.answered(5, SECONDS)
-        return answered < 95, (
+        return percent_below(answered, 95), (
             f"{answered}% of the load was answered, with {load.total('writes', 5, SECONDS) // (SECONDS - 5)} writes "
             f"a second and a mean of {load.mean_ms(5, SECONDS)} ms"
         )

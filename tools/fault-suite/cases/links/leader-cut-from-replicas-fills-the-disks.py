@@ -6,7 +6,7 @@ everybody. Each acceptor has a disk of 400 MiB, so that the outcome shows in a m
 CONTROL=1 makes no cut.
 """
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, main, percent_below
 from harness.load import Dedicated, Load, workload_file
 from harness.network import cut, heal
 
@@ -32,7 +32,7 @@ def scenario():
         load.at(50)
         heal()
         answered = load.finish().show().answered(38, 50)
-    return answered < 80, (
+    return percent_below(answered, 80), (
         f"from 36 to 48 s after the cut, {answered}% of the writes were answered, and {full} of 3 acceptors' "
         "disks were full"
     )

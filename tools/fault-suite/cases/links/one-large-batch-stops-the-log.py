@@ -6,7 +6,7 @@ CONTROL=1 runs no import.
 
 import hashlib
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, exceeds, main, percent_below
 from harness.load import Dedicated, Load, loaded
 from harness.network import heal, throttle
 
@@ -34,7 +34,7 @@ def scenario():
         )
         heal()
         writes = load.finish().show().writes_against((1, 4), 30, 45)
-    return writes < 80 or load.mean_ms(30, 45) > 200, (
+    return percent_below(writes, 80) or exceeds(load.mean_ms(30, 45), 200), (
         f"from 24 to 39 s after the import was killed, {writes}% of the writes were answered, requests took "
         f"{load.mean_ms(30, 45)} ms on average, and there had been {elections} elections"
     )

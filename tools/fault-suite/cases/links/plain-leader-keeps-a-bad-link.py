@@ -10,7 +10,7 @@ client that can reach no other node. The follower must pass that write on to the
 
 import time
 
-from harness.case import CONTROL, main, need, now, wait_for
+from harness.case import CONTROL, exceeds, main, need, now, wait_for
 from harness.cluster import Hosts
 from harness.load import Probes, bench
 from harness.network import counted_packets, firewall, towards
@@ -54,7 +54,7 @@ def scenario():
         end = now()
         calls = probes.during(start, end)
         stalled = sum(min(c[1], end) - max(c[0], start) for c in calls if c[4] or c[1] - c[0] > 0.5) / 6 / (end - start)
-        return leader == sick or stalled > 0.1 or probes.longest_gap(start, end) > 2, (
+        return leader == sick or exceeds(stalled, 0.1) or exceeds(probes.longest_gap(start, end), 2), (
             f"both links to {sick} lost packets within {dropped_after:.2f} s; "
             f"5 s after its link went bad, {leader} led, and clients were then stalled for {stalled:.0%} of "
             f"the time; writes: {probes.summary(start, end, 'set_attr')}; reads: {probes.summary(start, end, 'stat')}"

@@ -8,7 +8,7 @@ import signal
 import threading
 import time
 
-from harness.case import CONTROL, main, now, wait_for, within
+from harness.case import CONTROL, exceeds, main, now, wait_for, within
 from harness.cluster import Hosts
 from harness.disks import SlowSyncs
 
@@ -46,7 +46,7 @@ def scenario():
         has_recovered = within(30, writes)
         took = now() - began
         is_over.set()
-        return took > 2, (
+        return exceeds(took, 2), (
             f"{'a' if has_recovered else 'no'} write succeeded after {took:.1f} s; "
             f"before the restart, {served} of 5 did, in {usual:.2f} s each"
         )

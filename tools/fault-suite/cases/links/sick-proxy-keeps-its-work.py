@@ -8,7 +8,7 @@ entirely.
 import os
 import time
 
-from harness.case import CONTROL, main, need, now
+from harness.case import CONTROL, exceeds, main, need, now
 from harness.cluster import A_HOST_FOR_EACH_NODE, Hosts
 from harness.load import Probes, bench
 from harness.network import cut
@@ -44,7 +44,7 @@ def scenario():
         end = now()
         calls = probes.during(start, end)
         stalled = sum(min(c[1], end) - max(c[0], start) for c in calls if c[4] or c[1] - c[0] > 0.4) / 6 / (end - start)
-        return stalled > 0.1, (
+        return exceeds(stalled, 0.1), (
             f"from 3 to 23 s after {sick}'s link went bad, clients were stalled for {stalled:.0%} of the time; "
             f"writes: {probes.summary(start, end, 'set_attr')}; reads: {probes.summary(start, end, 'stat')}"
         )

@@ -8,7 +8,7 @@ leaders up.
 
 import time
 
-from harness.case import CONTROL, main, now
+from harness.case import CONTROL, exceeds, main, now
 from harness.cluster import A_HOST_FOR_EACH_NODE, Hosts
 from harness.load import Probes
 from harness.network import cut
@@ -31,7 +31,7 @@ def scenario():
         start = now()
         time.sleep(25)
         end = now()
-        return probes.longest_gap(start, end) > 2, (
+        return exceeds(probes.longest_gap(start, end), 2), (
             f"from 5 to 30 s after {leader} was stranded, {cluster.status()['leader']} leads; writes: "
             f"{probes.summary(start, end, 'set_attr')}; reads: {probes.summary(start, end, 'stat')}; health gives "
             f"{cluster.health()}"

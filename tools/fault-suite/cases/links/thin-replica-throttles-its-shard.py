@@ -5,7 +5,7 @@ One replica of two can send only 8 Mbit/s. Its peer is well, and can carry the w
 CONTROL=1 kills that replica instead.
 """
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, exceeds, main, percent_below
 from harness.load import Dedicated, Load, loaded
 from harness.network import heal, throttle
 
@@ -19,7 +19,7 @@ def scenario():
         load.at(25)
         heal()
         answered, mean_ms = load.finish().show().answered(8, 25), load.mean_ms(8, 25)
-    return answered < 90 or mean_ms > 200, (
+    return percent_below(answered, 90) or exceeds(mean_ms, 200), (
         f"from 5 to 22 s after the link became thin, {answered}% of the requests were answered, in {mean_ms} ms "
         "on average"
     )

@@ -12,7 +12,7 @@ import itertools
 import os
 import threading
 
-from harness.case import CONTROL, SetUpFailed, main, need, now, wait_for
+from harness.case import CONTROL, SetUpFailed, exceeds, main, need, now, wait_for
 from harness.cluster import Hosts
 from harness.programs import resident_mib
 
@@ -48,7 +48,7 @@ def scenario():
             wait_for(120, lambda: len(answers) >= count, "the writes are too slow")
             sizes.append(resident_mib(cluster.running["batcher-0"].pid))
         need(all(answers), "some writes failed")
-        return max(sizes) > 128 or sizes[-1] - sizes[0] > 32, (
+        return exceeds(max(sizes), 128) or exceeds(sizes[-1] - sizes[0], 32), (
             f"in {WRITES} writes over {now() - began:.0f} s, the batcher had {sizes} MiB"
         )
 

@@ -8,7 +8,7 @@ another acceptor's disk stalls for 5 s. CONTROL=1 stalls nothing.
 import signal
 import time
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import A_HOST_FOR_EACH_NODE, Hosts
 from harness.disks import hung_disks, own_disk
 from harness.load import bench
@@ -54,7 +54,7 @@ def scenario():
             time.sleep(5)
         time.sleep(2)
         after = peaks()
-        return max(after) > BOUND_MIB, (
+        return exceeds(max(after), BOUND_MIB), (
             f"at {rate} writes a second the proxy leader went from {before[0]} to {after[0]} MiB, and the "
             f"acceptor from {before[1]} to {after[1]} MiB (bound {BOUND_MIB})"
         )

@@ -9,7 +9,7 @@ With CONTROL=1 both replicas stay up.
 
 import time
 
-from harness.case import CONTROL, main, need, wait_for
+from harness.case import CONTROL, exceeds, main, need, wait_for
 from harness.cluster import Hosts
 from harness.load import workload_file
 from harness.programs import resident_mib
@@ -47,7 +47,7 @@ def scenario():
             has_failed = cluster.attempt("kv", "--timeout", "5", "put", "key", "value").returncode != 0
             is_refusing = has_failed and "disk is full" in str(cluster.node("acceptor-0-0").get("waiting"))
             if mib > BOUND_MIB or is_refusing or acceptor["watermark"] > ENOUGH_SLOTS:
-                return mib > BOUND_MIB, (
+                return exceeds(mib, BOUND_MIB), (
                     f"with {acceptor['votes']} untrimmed votes an acceptor is resident in {mib} MiB, and writes "
                     f"are {'refused' if is_refusing else 'still accepted'}"
                 )

@@ -9,7 +9,7 @@ LIMIT_MIB sets the limit.
 import os
 import time
 
-from harness.case import CONTROL, main, need, say
+from harness.case import CONTROL, exceeds, main, need, say
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.programs import peak_mib
 
@@ -46,7 +46,7 @@ def scenario():
             sizes.append(state_mib())
             errors.append(ask("create", path=f"/small/after-{len(sizes)}").get("error"))
             say(sizes[-1], errors[-1])
-        return max(sizes) > LIMIT_MIB + GRACE_MIB or any(errors), (
+        return exceeds(max(sizes), LIMIT_MIB + GRACE_MIB) or any(errors), (
             f"under a limit of {LIMIT_MIB} MiB, the delete took the state from {full} to {sizes[-1]} MiB, and the "
             f"process to {peak_mib(cluster.running[replica].pid)}; "
             f"the other volume's last create gave {errors[-1] or 'ok'}"

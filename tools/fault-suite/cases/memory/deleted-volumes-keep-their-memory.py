@@ -7,7 +7,7 @@ MiB. Once it has warmed up, the replica must not grow by that whole limit. The c
 
 import json
 
-from harness.case import CONTROL, main, need, say
+from harness.case import CONTROL, exceeds, main, need, say
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.programs import resident_mib
 
@@ -49,7 +49,7 @@ def scenario():
             say("{} jobs: {} MiB resident, and a state of {} KiB".format((round + 1) * JOBS, *memory()))
         need(cluster.run("ls", "/").split() == ["results/"] and not cluster.run("ls", "/results"), "something is left")
         resident, state = memory()
-        return resident - warm > LIMIT_MIB, (
+        return exceeds(resident - warm, LIMIT_MIB), (
             f"with one empty volume and a state of {state} KiB, the replica had grown from {warm} to {resident} MiB"
         )
 

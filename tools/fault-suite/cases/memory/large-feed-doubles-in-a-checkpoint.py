@@ -8,7 +8,7 @@ import base64
 import json
 import time
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.programs import peak_mib
 
@@ -30,7 +30,7 @@ def scenario():
         state, peak = cluster.part(replica, "replica")["state_bytes"] >> 20, peak_mib(cluster.running[replica].pid)
         need(state < LIMIT_MIB and cluster.node(replica)["counts"]["compactions"] > 2, "too large, or no checkpoints")
         return (
-            peak > BOUND_MIB,
+            exceeds(peak, BOUND_MIB),
             f"with a state of {state} MiB the replica reached {peak}, against a bound of {BOUND_MIB}",
         )
 

@@ -7,7 +7,7 @@ the replica's peak stays within the bound. The control makes the same 120,000 di
 
 import time
 
-from harness.case import CONTROL, main, need, say
+from harness.case import CONTROL, exceeds, main, need, say
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.programs import peak_mib
 
@@ -40,7 +40,7 @@ def scenario():
         time.sleep(5)
         peak = peak_mib(pid)
         return (
-            peak > BOUND_MIB,
+            exceeds(peak, BOUND_MIB),
             f"with a state of {state_mib()} MiB, the peak was {peak} MiB against a bound of {BOUND_MIB}",
         )
 

@@ -6,7 +6,7 @@ every replica must stay resident in the limit plus 3/7 of it. CONTROL=1 makes no
 
 import json
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import SMALL, NodeByNode
 from harness.programs import peak_mib
 
@@ -29,7 +29,7 @@ def scenario() -> tuple[bool, str]:
             is_moved, said = cluster.outcome("volume", "move", "v", 1 - source)
             need(is_moved or "during the move" in said, f"the move failed: {said}")
         peaks = {it: peak_mib(cluster.running[it].pid) for it in cluster.named("replica") if it in cluster.running}
-        return max(peaks.values()) > BOUND_MIB, f"the bound is {BOUND_MIB} MiB, and the peaks were {peaks}"
+        return exceeds(max(peaks.values()), BOUND_MIB), f"the bound is {BOUND_MIB} MiB, and the peaks were {peaks}"
 
 
 main(scenario)

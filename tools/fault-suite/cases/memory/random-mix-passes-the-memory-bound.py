@@ -15,7 +15,7 @@ import random
 import threading
 import time
 
-from harness.case import CONTROL, main, need, say
+from harness.case import CONTROL, exceeds, main, need, say
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.languages import gridlog
 from harness.programs import peak_mib
@@ -178,7 +178,7 @@ def scenario():
         restart()
         answers.append(service.write_quietly())
         peak, refusals = max(*peaks, peak_mib(cluster.running[replica].pid)), list(filter(None, answers))
-        return peak > BOUND_MIB or bool(refusals), (
+        return exceeds(peak, BOUND_MIB) or bool(refusals), (
             f"the peak was {peak} MiB against a bound of {BOUND_MIB}; "
             f"of the quiet tenant's {len(answers)} writes, {len(refusals)} were refused: {refusals[:1]}"
         )

@@ -10,7 +10,7 @@ import base64
 import json
 import time
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.programs import peak_mib
 
@@ -51,7 +51,7 @@ def scenario():
         time.sleep(2.5)
         peak = peak_mib(cluster.pid(f"replica-{shard}-0"))
         tiny = ask("create", path="/tiny/first").get("error", "ok")
-        return peak > LIMIT_MIB + 128 or tiny != "ok", (
+        return exceeds(peak, LIMIT_MIB + 128) or tiny != "ok", (
             f"{when_stopped} replacements ran in the stopped volume; "
             f"the shards hold {cluster.shard_sizes()} under a limit "
             f"of {LIMIT_MIB} MiB; the replica took {peak} MiB of {LIMIT_MIB + 128}; "

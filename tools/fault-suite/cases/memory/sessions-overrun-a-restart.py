@@ -4,7 +4,7 @@ The load must take at most 32 MiB more than the running replica did, which is a 
 beside its state. CONTROL=1 opens no sessions.
 """
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.programs import peak_mib
 from harness.tenants import flood
@@ -25,7 +25,9 @@ def scenario():
         cluster.start(replica)
         need(cluster.serve(replica, seconds=100), "the replica does not serve")
         loaded = peak_mib(cluster.running[replica].pid)
-        return loaded > running + MARGIN_MIB, f"the peak was {running} MiB while it ran, and {loaded} after its restart"
+        return exceeds(loaded - running, MARGIN_MIB), (
+            f"the peak was {running} MiB while it ran, and {loaded} after its restart"
+        )
 
 
 main(scenario)

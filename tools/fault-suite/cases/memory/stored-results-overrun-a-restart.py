@@ -10,7 +10,7 @@ import glob
 import json
 import os
 
-from harness.case import CONTROL, main, need, say
+from harness.case import CONTROL, exceeds, main, need, say
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.programs import peak_mib
 
@@ -53,7 +53,7 @@ def scenario():
         cluster.start(replica)
         need(cluster.serve(replica, seconds=60), "the replica does not serve")
         peak = peak_mib(cluster.running[replica].pid)
-        return peak > BOUND_MIB, (
+        return exceeds(peak, BOUND_MIB), (
             f"with a state of {state} MiB the replica had reached {before}; its snapshots take {disk_mib()}, and its "
             f"restart reached {peak}, against a bound of {BOUND_MIB}"
         )

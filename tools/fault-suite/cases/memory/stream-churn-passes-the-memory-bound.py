@@ -7,7 +7,7 @@ The state never passes the limit. The replica must stay resident in the limit pl
 import asyncio
 import time
 
-from harness.case import CONTROL, main, need, say
+from harness.case import CONTROL, exceeds, main, need, say
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.languages import gridlog
 from harness.programs import peak_mib, resident_mib
@@ -43,7 +43,9 @@ def scenario():
         while cluster.attempt("stream", "append", "jobs/large", input=("x" * 999 + "\n") * 4000).returncode == 0:
             pass
         at_rest = sizes()
-        return peak_mib(pid) > BOUND_MIB, f"the bound is {BOUND_MIB} MiB, the peak {peak_mib(pid)}; at rest {at_rest}"
+        return exceeds(peak_mib(pid), BOUND_MIB), (
+            f"the bound is {BOUND_MIB} MiB, the peak {peak_mib(pid)}; at rest {at_rest}"
+        )
 
 
 main(scenario)

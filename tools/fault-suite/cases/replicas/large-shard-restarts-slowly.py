@@ -3,7 +3,7 @@
 Service must be normal within 2 s. CONTROL=1 has 300,000 files.
 """
 
-from harness.case import CONTROL, main, need, now, within
+from harness.case import CONTROL, exceeds, main, need, now, within
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.load import workload_file
 
@@ -21,7 +21,9 @@ def scenario():
         cluster.start("replica-0-0")
         began = now()
         need(within(120, lambda: ask("stat", path="/kept")["ok"]), "the shard does not come back")
-        return now() - began > 2, f"a shard of {state_mib} MiB served again {now() - began:.1f} s after its restart"
+        return exceeds(now() - began, 2), (
+            f"a shard of {state_mib} MiB served again {now() - began:.1f} s after its restart"
+        )
 
 
 main(scenario)

@@ -10,7 +10,7 @@ all are restarted. It has no control.
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.case import main, need
+from harness.case import exceeds, main, need
 from harness.cluster import SMALL, NodeByNode
 from harness.programs import peak_mib
 
@@ -47,7 +47,7 @@ def scenario():
         cluster.kill(*replicas)
         cluster.start(*replicas)
         restarted = peak_once_all_serve()
-        return max(filled, restarted) > STATED_MIB, (
+        return exceeds(max(filled, restarted), STATED_MIB), (
             f"a replica took {filled} MiB while the shard was filled, and {restarted} MiB in a restart, against a "
             f"stated {STATED_MIB}"
         )

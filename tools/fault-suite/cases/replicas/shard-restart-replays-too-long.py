@@ -7,7 +7,7 @@ Service must be normal within 2 s. CONTROL=1 does the same with `journal_floor_k
 import subprocess
 import time
 
-from harness.case import CONTROL, main, now, wait_for, within
+from harness.case import CONTROL, exceeds, main, now, wait_for, within
 from harness.cluster import A_HOST_FOR_EACH_NODE, Hosts
 from harness.load import bench
 
@@ -49,7 +49,7 @@ def scenario():
         cluster.start(*cluster.named("replica"))
         began = now()
         within(60, lambda: ask("stat", path="/kept")["ok"])
-        return now() - began > 2, (
+        return exceeds(now() - began, 2), (
             f"a shard with {state_mib:.0f} MiB of state and {count} past writes served again {now() - began:.1f} "
             "s after its restart"
         )

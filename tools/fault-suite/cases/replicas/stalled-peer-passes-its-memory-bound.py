@@ -13,7 +13,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.case import CONTROL, main, need, need_luck
+from harness.case import CONTROL, exceeds, main, need, need_luck
 from harness.cluster import SMALL, NodeByNode
 from harness.programs import peak_mib, resident_mib
 
@@ -78,7 +78,7 @@ def scenario():
             resume(allocators)
         need_luck(cluster.node(late)["counts"]["slots_recited"], "the replica read no peer's journal")
         peak = max(need(peak_mib(cluster.running[name].pid), f"{name} died") for name in sources)
-        return peak > STATED_MIB, f"a source took {peak} MiB, against a stated {STATED_MIB}"
+        return exceeds(peak, STATED_MIB), f"a source took {peak} MiB, against a stated {STATED_MIB}"
 
 
 main(scenario)

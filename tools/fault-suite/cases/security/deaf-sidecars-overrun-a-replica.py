@@ -6,7 +6,7 @@ CONTROL=1 has four sidecars.
 
 import contextlib
 
-from harness.case import CONTROL, main, need, now
+from harness.case import CONTROL, exceeds, main, need, now
 from harness.load import long_names
 from harness.programs import peak_mib
 from harness.sidecars import AbsentSidecars
@@ -39,7 +39,7 @@ def scenario():
                 with contextlib.suppress(OSError):
                     left[socket] = data[socket.send(data[: 1 << 16]) :] if data else data
         peak = need(peak_mib(cluster.running["replica-0-0"].pid), "the replica died")
-        return peak > STATED_MIB, f"the replica took {peak} MiB of {STATED_MIB}"
+        return exceeds(peak, STATED_MIB), f"the replica took {peak} MiB of {STATED_MIB}"
 
 
 main(scenario)

@@ -8,7 +8,7 @@ import statistics
 import subprocess
 import time
 
-from harness.case import CONTROL, main, need, now
+from harness.case import CONTROL, exceeds, main, need, now
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.languages import go_program
 
@@ -65,7 +65,7 @@ def scenario():
             time.sleep(0.02)
         need(flood.poll() is None, "the flood ended")
         median = statistics.median(waits)
-        return median > 25, f"`shop` waited for a median of {median:.0f} ms, and at most {max(waits):.0f}"
+        return exceeds(median, 25), f"`shop` waited for a median of {median:.0f} ms, and at most {max(waits):.0f}"
 
 
 main(scenario)

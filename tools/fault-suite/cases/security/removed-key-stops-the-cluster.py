@@ -9,7 +9,7 @@ import threading
 import time
 
 from harness import wire
-from harness.case import CONTROL, main
+from harness.case import CONTROL, exceeds, main
 from harness.cluster import Launched
 from harness.keys import remove_unrevoked
 from harness.programs import peak_mib
@@ -58,7 +58,7 @@ def scenario():
         f"an acceptor peaked at {peak} MiB of {BOUND_MIB}; one client's writes went from {before:.0f} to "
         f"{during:.1f} a second, the slowest taking {longest:.1f} s"
     )
-    return peak > BOUND_MIB or during < before / 20, said
+    return exceeds(peak, BOUND_MIB) or during < before / 20, said
 
 
 main(scenario)

@@ -11,7 +11,7 @@ import os
 import time
 
 from harness import wire
-from harness.case import CONTROL, main
+from harness.case import CONTROL, exceeds, main
 from harness.cluster import Launched
 from harness.programs import peak_mib
 from harness.wire import blob, var
@@ -65,7 +65,7 @@ def scenario():
     time.sleep(3)
     writes = cluster.attempt("create", "/acme/after", "--timeout", PATIENCE_S).returncode == 0
     peak, name = max((peak_mib(node["pid"]) or 1 << 20, name) for name, node in nodes.items() if name != stolen)
-    return not writes or peak > MOST_MIB, f"writes succeed: {writes}; {name} took {peak} MiB of {MOST_MIB}"
+    return not writes or exceeds(peak, MOST_MIB), f"writes succeed: {writes}; {name} took {peak} MiB of {MOST_MIB}"
 
 
 main(scenario)

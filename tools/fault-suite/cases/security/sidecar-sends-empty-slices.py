@@ -8,7 +8,7 @@ CONTROL=1 sends one slice.
 import time
 
 from harness import wire
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import Launched
 from harness.programs import peak_mib
 from harness.wire import var
@@ -38,7 +38,7 @@ def scenario():
         if name.endswith("-0") and name[:5] in ("proxy", "accep", "repli")
     }
     writes = cluster.attempt("create", "/acme/after", "--timeout", "10").returncode == 0
-    is_broken = not peaks["proxy-0"] or peaks["proxy-0"] > MOST_MIB or not writes
+    is_broken = not peaks["proxy-0"] or exceeds(peaks["proxy-0"], MOST_MIB) or not writes
     need(is_broken or was_heard, "the node hung up, and so may not have read the batches")
     return is_broken, f"the peaks were {peaks} MiB, and the proxy's bound is {MOST_MIB}; writes succeed: {writes}"
 

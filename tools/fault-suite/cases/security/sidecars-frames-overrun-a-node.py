@@ -6,7 +6,7 @@ CONTROL=1 has frames of 1 MiB.
 
 import contextlib
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.programs import peak_mib
 from harness.sidecars import AbsentSidecars
 from harness.wire import frame
@@ -28,7 +28,9 @@ def scenario():
         need(taken >= len(SERVERS), "some node took no frame at all")
         writes = cluster.once("mkdir", timeout=20, path="/after")["ok"]
         peak, name = max((need(peak_mib(cluster.running[it].pid), f"{it} died"), it) for it in SERVERS)
-        return not writes or peak > STATED_MIB, f"writes succeed: {writes}; {name} took {peak} MiB of {STATED_MIB}"
+        return not writes or exceeds(peak, STATED_MIB), (
+            f"writes succeed: {writes}; {name} took {peak} MiB of {STATED_MIB}"
+        )
 
 
 main(scenario)

@@ -7,7 +7,7 @@ Each transaction names five partitions that are otherwise empty. CONTROL=1 sends
 import random
 
 from harness import wire
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import A_HOST_FOR_EACH_NODE, SMALL, Hosts
 from harness.disks import SlowSyncs
 from harness.load import long_names
@@ -51,7 +51,7 @@ def scenario():
         syncs.take(0)
         count, peak = admitted() - before, need(peak_mib(cluster.running["replica-0-0"].pid), "the replica died")
         need(count > 1000, f"only {count} requests were admitted")
-        return peak > STATED_MIB, f"{count} requests were admitted; the replica took {peak} MiB of {STATED_MIB}"
+        return exceeds(peak, STATED_MIB), f"{count} requests were admitted; the replica took {peak} MiB of {STATED_MIB}"
 
 
 main(scenario)

@@ -10,7 +10,7 @@ import random
 import time
 
 from harness import wire
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import SMALL, NodeByNode
 from harness.programs import peak_mib
 from harness.wire import blob
@@ -51,7 +51,7 @@ def scenario():
         cluster.start("replica-0-0")
         need(cluster.serve("replica-0-0", seconds=60), "the replica does not come back")
         replay = peak_of(cluster, "replica-0-0")
-        return max(live, replay) > STATED_MIB, (
+        return exceeds(max(live, replay), STATED_MIB), (
             f"{TENANTS} tenants at {BATCHERS} batchers had {count} transactions admitted in {SECONDS} s; a "
             f"replica took {live} MiB, and {replay} MiB in its next restart, against a stated {STATED_MIB}"
         )

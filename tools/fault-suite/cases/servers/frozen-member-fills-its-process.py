@@ -7,7 +7,7 @@ second, and the process must stay within the sum of its members' bounds. CONTROL
 import contextlib
 import time
 
-from harness.case import CONTROL, main, need, within
+from harness.case import CONTROL, exceeds, main, need, within
 from harness.load import bench
 from harness.programs import peak_mib
 from harness.servers import Servers
@@ -44,7 +44,7 @@ def scenario():
                 time.sleep(8)
         after = need(peak_mib(cluster.pid(host)), "the server died")
         is_back = within(60, cluster.is_whole)
-        return after > min(BOUND_MIB, before + GROWTH_MIB) or not is_back, (
+        return exceeds(after, min(BOUND_MIB, before + GROWTH_MIB)) or not is_back, (
             f"the process went from {before} to {after} MiB (bound {BOUND_MIB}, or {GROWTH_MIB} more), and its "
             f"members {'came back' if is_back else 'did not come back'}"
         )

@@ -5,7 +5,7 @@ acceptors should serve again.
 CONTROL=1 does the restart beside a quick disk.
 """
 
-from harness.case import CONTROL, main, say
+from harness.case import CONTROL, main, percent_below, say
 from harness.load import Dedicated, Load, loaded
 
 
@@ -24,7 +24,7 @@ def scenario():
         load.at(50)
         cluster.slow_syncs(["acceptor-0-0"], 0)
         answered = load.finish().show().answered(35, 50)
-    return answered < 90, (
+    return percent_below(answered, 90), (
         f"from 30 to 45 s after the restart, {answered}% of the requests were answered, and the restarted "
         f"acceptor is: {standing}"
     )

@@ -6,7 +6,7 @@ The only tenant offers 11,500 a second.
 CONTROL=1 makes them take 20 ms.
 """
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, main, percent_below
 from harness.load import Dedicated, Load, loaded
 
 
@@ -19,7 +19,9 @@ def scenario():
         load.at(18)
         cluster.slow_syncs(cluster.named("acceptor"), 0)
         writes = load.finish().show().writes_against((1, 3), 8, 18)
-    return writes < 80, f"from 5 to 15 s after the syncs became slow, {writes}% of the writes were answered"
+    return percent_below(writes, 80), (
+        f"from 5 to 15 s after the syncs became slow, {writes}% of the writes were answered"
+    )
 
 
 main(scenario)

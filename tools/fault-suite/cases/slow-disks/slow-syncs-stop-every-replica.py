@@ -4,7 +4,7 @@ be answered.
 CONTROL=1 leaves the disks as they are.
 """
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, main, percent_below
 from harness.load import Dedicated, Load, loaded
 
 
@@ -21,7 +21,7 @@ def scenario():
         load.at(25)
         cluster.slow_syncs(cluster.named("acceptor"), 0)
         answered = load.finish().show().answered(15, 25)
-    return answered < 80, (
+    return percent_below(answered, 80), (
         f"from 12 to 22 s after the syncs became slow, {answered}% of the requests were answered, and {serving} "
         "of 2 replicas were serving"
     )

@@ -4,7 +4,7 @@ and half of the reads must still be answered.
 CONTROL=1 leaves the disks as they are.
 """
 
-from harness.case import CONTROL, main
+from harness.case import CONTROL, main, percent_below
 from harness.load import Dedicated, Load, loaded
 
 
@@ -18,7 +18,7 @@ def scenario():
         cluster.slow_syncs(cluster.named("acceptor"), 0)
         writes = load.finish().show().writes_against((1, 3), 20, 40)
         reads = round(100 * (load.total("reads", 20, 40) / 20) / (load.total("reads", 1, 3) / 2))
-    return writes < 80 or reads < 50, (
+    return percent_below(writes, 80) or percent_below(reads, 50), (
         f"from 17 to 37 s after the syncs became slow, {writes}% of the writes and {reads}% of the reads were answered"
     )
 

@@ -6,7 +6,7 @@ CONTROL=1 leaves the disks as they are.
 
 import time
 
-from harness.case import CONTROL, main, now
+from harness.case import CONTROL, exceeds, main, now
 from harness.load import Dedicated, Probes, bench
 
 LOAD = "[namespace]\nfiles = 2000\nvolumes = 2\n[clients]\nconnections = 8\n"
@@ -23,7 +23,7 @@ def scenario():
         start = now()
         time.sleep(45)
         end = now()
-        return probes.longest_gap(start, end) > 35, (
+        return exceeds(probes.longest_gap(start, end), 35), (
             f"from 10 to 55 s after the syncs became slow, writes: {probes.summary(start, end, 'set_attr')}; "
             f"reads: {probes.summary(start, end, 'stat')}"
         )

@@ -9,7 +9,7 @@ import os
 import signal
 import time
 
-from harness.case import CONTROL, main, need, say
+from harness.case import CONTROL, exceeds, main, need, say
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.load import long_names
 from harness.programs import peak_mib
@@ -63,7 +63,7 @@ def scenario():
             after > PROMISED or all(answer.get("error") in (None, "no_space", "overloaded") for answer in answers),
             "renames timed out, so the machine is too busy",
         )
-        return after > PROMISED or after == 0, (
+        return exceeds(after, PROMISED) or after == 0, (
             f"{done} of {len(renames)} renames succeeded; the target's replica went from {before} to {after} MiB "
             f"(limit {LIMIT}, promised at most {PROMISED})"
         )

@@ -9,7 +9,7 @@ import os
 import time
 
 from harness import wire
-from harness.case import CONTROL, main, need, say
+from harness.case import CONTROL, exceeds, main, need, say
 from harness.cluster import ONE_OF_EACH, NodeByNode
 from harness.load import long_names
 from harness.programs import peak_mib
@@ -59,7 +59,7 @@ def scenario():
         say(cluster.attempt("shard", "list").stdout)
         peaks = [need(peak_mib(cluster.running[name].pid), f"{name} died") for name in REPLICAS]
         need(max(peaks) > STATED_MIB or size() > before, "nothing was moved")
-        return max(peaks) > STATED_MIB, (
+        return exceeds(max(peaks), STATED_MIB), (
             f"{size() - before} MiB were moved; the source took {peaks[0]} MiB and the destination {peaks[1]}, "
             f"against a stated {STATED_MIB}"
         )

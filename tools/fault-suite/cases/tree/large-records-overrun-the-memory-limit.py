@@ -10,7 +10,7 @@ import json
 import os
 
 from harness import wire
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import A_HOST_FOR_EACH_NODE, SMALL, Hosts
 from harness.disks import SlowSyncs
 from harness.load import long_names
@@ -77,7 +77,7 @@ def scenario():
         files = sum(int(cluster.run("du", f"/{name}").split()[1]) for name in sources)
         peak = need(peak_mib(cluster.running["replica-0-0"].pid), "the replica died")
         need(files > 100, f"only {files} files arrived")
-        return peak > STATED_MIB, f"{files} files arrived; the replica took {peak} MiB of {STATED_MIB}"
+        return exceeds(peak, STATED_MIB), f"{files} files arrived; the replica took {peak} MiB of {STATED_MIB}"
 
 
 main(scenario)

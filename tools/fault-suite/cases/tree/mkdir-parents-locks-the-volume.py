@@ -8,7 +8,7 @@ two partitions.
 import signal
 import time
 
-from harness.case import CONTROL, main, need, now
+from harness.case import CONTROL, exceeds, main, need, now
 from harness.cluster import SMALL, NodeByNode
 
 
@@ -43,7 +43,7 @@ def scenario():
             cluster.send_signal(signal.SIGCONT, far)
             need(sender.receive()["ok"], f"the {name} failed")
             time.sleep(2)
-        return max(waits.values()) > 0.7, f"the unrelated write waited for up to {waits} s"
+        return exceeds(max(waits.values()), 0.7), f"the unrelated write waited for up to {waits} s"
 
 
 main(scenario)

@@ -7,7 +7,7 @@ of the target's 2,000 ancestors. CONTROL=1 renames it to a shallow path instead.
 
 import time
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, exceeds, main, need
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.programs import peak_mib
 
@@ -30,7 +30,7 @@ def scenario():
         time.sleep(6)
         after = peak_mib(replica) or 0
         other = ask("create", path="/neighbour/f")
-        return after > PROMISED or after == 0 or not other["ok"], (
+        return exceeds(after, PROMISED) or after == 0 or not other["ok"], (
             f"the rename gave {renamed.get('error', 'ok')}; the replica went from {before} to {after} MiB (limit "
             f"{LIMIT}, promised at most {PROMISED}); a create in another, empty volume gave "
             f"{other.get('error', 'ok')}"

@@ -8,7 +8,7 @@ not recursive, and get `not_empty`.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.case import CONTROL, main, need, now
+from harness.case import CONTROL, exceeds, main, need, now
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.tenants import Quiet, flood, tenant
 
@@ -37,7 +37,7 @@ def scenario():
             answers = {it for some in pool.map(delete, clients) for it in some}
             time.sleep(1)
         need(("not_empty" if CONTROL else "lease_held") in answers, f"the deletes gave {answers}")
-        return max(quiet.waits) > 1 or quiet.errors, (
+        return exceeds(max(quiet.waits), 1) or quiet.errors, (
             f"one delete took {one * 1000:.0f} ms; the deletes gave {answers}; the quiet tenant had {quiet}"
         )
 

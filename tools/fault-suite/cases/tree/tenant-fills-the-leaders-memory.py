@@ -7,7 +7,7 @@ one's whole path, several times over. CONTROL=1 makes the same directories and r
 is large enough to be split.
 """
 
-from harness.case import CONTROL, main, within
+from harness.case import CONTROL, exceeds, main, within
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.load import long_names
 from harness.programs import peak_mib, resident_mib
@@ -48,7 +48,7 @@ def scenario():
 
         within(40, is_over)
         left = resident_mib(leader)
-        return peak > PROMISED or not left, (
+        return exceeds(peak, PROMISED) or not left, (
             f"the leader went from {before} MiB to a peak of {peak} MiB, and has {left} now (promised at most "
             f"{PROMISED}){f'; a rename was refused as {refused}' if refused else ''}"
         )
