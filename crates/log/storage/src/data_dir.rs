@@ -194,16 +194,24 @@ impl DataDir {
     /// Closes the folder to releases that lack `format`. Call it before anything of that format is
     /// stored. A folder is always marked with at least the oldest format that this release serves.
     pub fn raise_format(&self, format: LogFormat) -> io::Result<()> {
+        match self.owner_unless_marked(format)? {
+            Some(identity) => self.write_identity(&identity, format),
+            None => Ok(()),
+        }
+    }
+
+    /// The identity to write again, if the folder's mark is below `format`.
+    fn owner_unless_marked(&self, format: LogFormat) -> io::Result<Option<Identity>> {
         if format > LogFormat::LATEST {
             return Err(io::Error::other(format!("this release cannot store log format {format}")));
         }
         if format <= Formats::SERVED.oldest
             || self.read(IDENTITY_FILE)?.and_then(|file| format_of(&file)) >= Some(format)
         {
-            return Ok(());
+            return Ok(None);
         }
         let unreadable = || io::Error::other("both identity files are unreadable");
-        self.write_identity(&DataDir::owner(self.fs.path()).ok_or_else(unreadable)?, format)
+        DataDir::owner(self.fs.path()).ok_or_else(unreadable).map(Some)
     }
 
     /// Each user of the disk takes a [`folder`](Fs::folder) of this.
@@ -237,7 +245,8 @@ impl DataDir {
         self.write_membership(MEMBERSHIP_FILE, membership)
     }
 
-    /// The same, and a new folder is [tied](Self::pin_genesis) to `genesis` with the same syncs.
+    /// The same, and a new folder is [tied](Self::pin_genesis) to `genesis` and
+    /// [marked](Self::raise_format) with the same syncs. It holds no vote or slot yet.
     pub fn cache_membership_and_genesis(
         &self,
         membership: &Membership,
@@ -246,8 +255,15 @@ impl DataDir {
         if self.read(GENESIS_FILE)?.is_some() {
             return self.cache_membership(membership);
         }
+        let owner = self.owner_unless_marked(membership.format)?;
+        let mark = owner.map(|identity| identity_in(membership.format).encode(&identity));
         let (membership, genesis) = (MEMBERSHIP.encode(membership), GENESIS.encode(&genesis));
-        self.fs.replace_files(&[(MEMBERSHIP_FILE, &membership), (GENESIS_FILE, &genesis)])
+        let mut files: Vec<(&str, &[u8])> = Vec::new();
+        if let Some(mark) = &mark {
+            files.extend([(IDENTITY_FILE, &mark[..]), (IDENTITY_COPY_FILE, mark)]);
+        }
+        files.extend([(MEMBERSHIP_FILE, &membership[..]), (GENESIS_FILE, &genesis)]);
+        self.fs.replace_files(&files)
     }
 
     /// The first membership as the configuration had it at the last start, which shows what has been

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use gridlog_protocol::{ClusterId, Grid, LogFormat, MachineId, Membership, Placement, ShardId};
+use gridlog_protocol::{
+    ClusterId, GenesisHash, Grid, LogFormat, MachineId, Membership, Placement, ShardId,
+};
 use gridlog_storage::data_dir::Refusal;
 use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{DataDir, Identity};
@@ -197,6 +199,17 @@ fn a_cached_membership_comes_back_unless_it_is_damaged() {
         copies: None,
         healing: Default::default(),
     };
+    // A new folder is marked in the same step, as `raise_format` would mark it.
+    let other = tempfile::tempdir().unwrap();
+    DataDir::open(other.path(), &identity(1, "a"))
+        .unwrap()
+        .raise_format(membership.format)
+        .unwrap();
+    dir.cache_membership_and_genesis(&membership, GenesisHash(1)).unwrap();
+    for name in IDENTITY_FILES {
+        let [marked, raised] = [&root, &other].map(|it| fs::read(it.path().join(name)).unwrap());
+        assert_eq!(marked, raised);
+    }
     dir.cache_membership(&membership).unwrap();
     assert_eq!(dir.cached_membership().unwrap(), Some(membership));
     fs::write(root.path().join("membership"), "rubbish").unwrap();
