@@ -54,8 +54,8 @@ LOG_HEADER = "gridlog-log"
 HEALTH_CHECK = health_pb2.HealthCheckRequest(service="gridlog.v1.Streams")
 TOO_OLD = "is older than release 0.2.0, and would ignore guards and data: upgrade it"
 NEWLY_REVOKED = "a name has just been revoked or an authority changed, and may be this gateway's"
-RESPONSE_TYPES = {
-    method.name: GetMessageClass(method.output_type)
+DECODERS = {
+    method.name: GetMessageClass(method.output_type).FromString
     for module in [namespace_pb2, streams_pb2]
     for service in module.DESCRIPTOR.services_by_name.values()
     for method in service.methods
@@ -395,10 +395,10 @@ class Gateway:
         if (outcome := call.outcome) is None:
             self.leave(call.deadline)
             raise errors.Unknown(f"{self.address}: the stream broke, or no answer came in time")
-        if outcome.error:
+        if not isinstance(outcome, bytes):
             raise self._refusal(outcome.error, outcome.message, stream.log)
         self._cluster.note_log(stream.log)
-        return RESPONSE_TYPES[call.method].FromString(outcome.response)
+        return DECODERS[call.method](outcome)
 
     def _refusal(self, name: str, details: str, log: str | None) -> errors.Error:
         kind = errors.BY_NAME.get(name, errors.NoEffect)

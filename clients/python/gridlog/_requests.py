@@ -20,8 +20,8 @@ Send = Callable[[str, Message], Awaitable[Any]]
 
 def build(kind: type[Request], **fields) -> Request:
     """Raises `Invalid` for a field that cannot be encoded, or a request that is too large."""
-    for name in _fields_without_none(kind):
-        if fields.get(name, "") is None:
+    for name, value in fields.items():
+        if value is None and name in _fields_without_none(kind):
             raise errors.Invalid(f"`{name}` cannot be None")
     try:
         request = kind(**fields)
@@ -33,7 +33,7 @@ def build(kind: type[Request], **fields) -> Request:
 
 
 @cache
-def _fields_without_none(kind: type[Message]) -> list[str]:
+def _fields_without_none(kind: type[Message]) -> set[str]:
     """Protobuf would send a `None` in one of these as 0 or false, which may destroy something."""
     fields = kind.DESCRIPTOR.fields
-    return [it.name for it in fields if not it.has_presence or it.full_name in REQUIRED]
+    return {it.name for it in fields if not it.has_presence or it.full_name in REQUIRED}

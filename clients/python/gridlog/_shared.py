@@ -51,7 +51,8 @@ class SharedCall:
         self.method, self.request, self.deadline = method, request, deadline
         self.wake, self.waiter = wake, waiter
         self.may_have_run = False
-        self.outcome: pb.Outcome | None = None
+        # The encoded response, or else the failure.
+        self.outcome: bytes | pb.Outcome | None = None
 
 
 class SharedStream:
@@ -150,7 +151,7 @@ class SharedStream:
         with self._lock:
             for outcome in responses.outcomes:
                 if call := self._unanswered.pop(outcome.id, None):
-                    call.outcome = outcome
+                    call.outcome = outcome if outcome.error else outcome.response
                     finished.append(call)
         _wake(finished)
 

@@ -26,6 +26,13 @@ def snapshot(value: Any) -> Any:
     return [snapshot(it) for it in value] if isinstance(value, Iterable) else value
 
 
+def snapshots(args: tuple[Any, ...]) -> tuple[Any, ...]:
+    for it in args:
+        if type(it) is not str:
+            return tuple(map(snapshot, args))
+    return args
+
+
 def with_snapshots(
     operation: Callable[Concatenate[Any, Arguments], Result],
 ) -> Callable[Concatenate[Any, Arguments], Result]:
@@ -33,6 +40,6 @@ def with_snapshots(
 
     @functools.wraps(operation)
     def method(self: Any, /, *args: Arguments.args, **options: Arguments.kwargs) -> Result:
-        return operation(self, *map(snapshot, args), **(options and snapshot(options)))
+        return operation(self, *snapshots(args), **(options and snapshot(options)))
 
     return method

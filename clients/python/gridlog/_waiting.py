@@ -40,6 +40,9 @@ STALL = 0.1
 # stall then lets only a few calls begin, to find out whether some part of it serves.
 FULL_STALLS = 3
 CALLS_AFTER_A_LONG_STALL = 16
+# Tasks are woken so many at a time. A thousand handles at once would start several collections of
+# garbage, each of which looks at every call in flight.
+WOKEN_TOGETHER = 128
 # While an import waits for its answer, its gateway is asked this often whether it is alive.
 IMPORT_PROBING_PERIOD = 1.0
 
@@ -97,7 +100,7 @@ class InLoop:
     """Calls share the gateway's stream. The rare steps that must block run on other threads."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop):
-        self.loop = loop
+        self.loop, self._wake = loop, functools.partial(_wake, loop)
         # For preparations alone. Large calls that wait for a dead shard may fill the loop's own pool.
         self._threads = ThreadPoolExecutor()
         # Watches that are slow to open would fill the loop's pool too. A pool, unlike a thread for
@@ -215,10 +218,11 @@ class InLoop:
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
-    def _wake(self, calls: list[SharedCall]) -> None:
-        # The loop may have been closed since.
-        with contextlib.suppress(RuntimeError):
-            self.loop.call_soon_threadsafe(_resume, calls)
+
+def _wake(loop: asyncio.AbstractEventLoop, calls: list[SharedCall]) -> None:
+    # The loop may have been closed since.
+    with contextlib.suppress(RuntimeError):
+        loop.call_soon_threadsafe(_resume, loop, calls)
 
 
 def _leave_if_silent(gateway: "Gateway", cancelled: list[SharedCall]) -> None:
@@ -227,10 +231,12 @@ def _leave_if_silent(gateway: "Gateway", cancelled: list[SharedCall]) -> None:
             gateway.leave(call.deadline)
 
 
-def _resume(calls: list[SharedCall]) -> None:
-    for call in calls:
+def _resume(loop: asyncio.AbstractEventLoop, calls: list[SharedCall]) -> None:
+    for call in calls[:WOKEN_TOGETHER]:
         if not call.waiter.cancelled():
             call.waiter.set_result(None)
+    if rest := calls[WOKEN_TOGETHER:]:
+        loop.call_soon(_resume, loop, rest)
 
 
 Waiting = Blocking | InLoop

@@ -13,11 +13,12 @@ from . import errors
 from ._bulk_reads import Planned, noted
 from ._gateways import PASSING
 from ._operations import Operations
-from ._snapshots import snapshot
+from ._snapshots import snapshot, snapshots
 from ._waiting import CALLS_IN_FLIGHT
 
 # Makes what calls it can, fills in their answers, and returns the indexes of the others.
 Shortcut = Callable[[list[Planned], list[Any]], list[int]]
+NO_OPTIONS: dict[str, Any] = {}
 
 
 class Batch:
@@ -41,9 +42,8 @@ class Batch:
             raise AttributeError(f"a batch has no operation {name!r}")
 
         def plan(*args: Any, **options: Any) -> None:
-            self._planned.append(
-                (operation, tuple(map(snapshot, args)), options and snapshot(options))
-            )
+            options = snapshot(options) if options else NO_OPTIONS
+            self._planned.append((operation, snapshots(args), options))
 
         setattr(self, name, plan)
         return plan

@@ -47,6 +47,8 @@ class Client:
         self._sessions = Sessions(self._gateways)
         self._leased = LeasedByProcess()
         self._in_loop: InLoop | None = None
+        # Bound once, since every call in flight would otherwise hold a copy.
+        self._read_with, self._write_with = self._gateways.call_with, self._sessions.write_with
 
     def close(self) -> None:
         """Ends its session and its connections. Leases that have not been released run out."""
@@ -165,12 +167,10 @@ class Client:
         return Operations(read, write, self._leased)
 
     def _read_in_loop(self, method: str, request: Message) -> Awaitable[Any]:
-        call = self._gateways.call_with
-        return self._waiting_in_loop().in_turn(call, method, request, self.timeout)
+        return self._waiting_in_loop().in_turn(self._read_with, method, request, self.timeout)
 
     def _write_in_loop(self, method: str, request: Message) -> Awaitable[Any]:
-        call = self._sessions.write_with
-        return self._waiting_in_loop().in_turn(call, method, request, self.timeout)
+        return self._waiting_in_loop().in_turn(self._write_with, method, request, self.timeout)
 
     def _waiting_in_loop(self) -> InLoop:
         loop, waiting = asyncio.get_running_loop(), self._in_loop
