@@ -222,12 +222,14 @@ def cpu_seconds(pid: int) -> float:
 
 
 def measure(trial: Callable[[], Report], gateway_pid: int) -> str:
-    before = cpu_seconds(gateway_pid)
+    """The caller is this process, or a child that has ended with the trial."""
+    before = cpu_seconds(gateway_pid), sum(os.times()[:4])
     report = trial()
+    after = cpu_seconds(gateway_pid), sum(os.times()[:4])
     calls, seconds = report.pop("calls"), report.pop("seconds")
-    micros = (cpu_seconds(gateway_pid) - before) / calls * 1e6
+    gateway, caller = ((end - start) / calls * 1e6 for start, end in zip(before, after, strict=True))
     rest = " ".join(f"{name}={value}" for name, value in report.items())
-    return f"{calls / seconds:,.0f}/s, gateway {micros:.1f} us {rest}"
+    return f"{calls / seconds:,.0f}/s, caller {caller:.1f} us, gateway {gateway:.1f} us {rest}"
 
 
 def run_trials(machine: str, args: argparse.Namespace) -> int:
