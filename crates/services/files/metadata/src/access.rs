@@ -87,6 +87,7 @@ pub fn stays_within(volumes: &BTreeSet<String>, route: &Route, request: &[u8]) -
         Op::FindLease { among, .. } => among.is_some_and(|it| it.split('/').all(granted)),
         // The client library needs these. Where data goes is up to operators and the planner.
         Op::Split { .. }
+        | Op::Escrow { .. }
         | Op::Routes { .. }
         | Op::Holders { .. }
         | Op::TrashHolders { .. }

@@ -46,6 +46,12 @@ impl<'a> NewEntry<'a> {
         Fields { size: Some(size), mode, owner, group: Some(group), mtime_ms, data, xattrs }
     }
 
+    /// How many bytes it counts for under a quota.
+    #[inline]
+    pub fn quota_bytes(&self) -> u64 {
+        if self.kind == Kind::Symlink { self.data.len() as u64 } else { self.size }
+    }
+
     /// Whether it is a file or a directory without [`Extras`].
     pub(crate) fn is_plain(&self) -> bool {
         self.kind != Kind::Symlink && self.extras() == Extras::default()

@@ -324,6 +324,9 @@ pub enum Op<'a> {
         scan: Scan<'a>,
         is_full: bool,
     },
+    /// Asks the home partition to give the owner of `path` escrow for many imports of this size, in the split
+    /// directories above it. Answers [`Answer::Done`] if the owner then has enough for one. Since format 6.
+    Escrow { path: &'a str, names: u64, bytes: u64 },
 }
 
 /// Checks a path's encoding several times faster than the standard library does.
@@ -519,6 +522,7 @@ impl<'a> Op<'a> {
                 | Op::TrashHolders { .. }
                 | Op::NeedsReaping
                 | Op::Reap
+                | Op::Escrow { .. }
         )
     }
 
@@ -571,6 +575,7 @@ impl<'a> Op<'a> {
             | Op::Split { path, .. }
             | Op::Transfer { path, .. }
             | Op::Merge { path }
+            | Op::Escrow { path, .. }
             | Op::Routes { path, .. }
             | Op::Holders { path }
             | Op::Table { path, .. }

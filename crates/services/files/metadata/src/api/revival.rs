@@ -64,6 +64,7 @@ impl<'a> Op<'a> {
             self,
             Op::Revive { .. }
                 | Op::Remains { .. }
+                | Op::Escrow { .. }
                 | Op::CollectSet { collection: Some(Collection::WithFloor { .. }), .. }
         )
     }

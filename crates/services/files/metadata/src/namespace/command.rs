@@ -153,6 +153,7 @@ fn is_in_range(op: &Op<'_>, general: &Op<'_>) -> bool {
             ttl_ms != Some(0) && fit(&[if_id, token, ttl_ms])
         }
         Op::Limit { if_id, names, bytes, .. } => fit(&[if_id, names, bytes]),
+        Op::Escrow { names, bytes, .. } => fit(&[Some(names), Some(bytes)]),
         Op::List { after, limit, .. }
         | Op::ListPart { after, limit, .. }
         | Op::ListFull { after, limit, .. }

@@ -18,7 +18,7 @@ pub use self::trial::Trial;
 use super::Namespace;
 use super::command::Refusal;
 use super::entry::{check_space, new_record};
-use crate::api::{Answer, Error, Imported, Kind, Reply};
+use crate::api::{Answer, Error, Imported, Reply};
 use crate::path::Path;
 use crate::store::{DirectoryId, Record, Usage};
 use crate::{ImportItem, NewEntry};
@@ -93,8 +93,7 @@ fn is_valid(directory: Path<'_>, entry: NewEntry<'_>) -> bool {
 impl NewEntry<'_> {
     /// What it counts for in the directories above.
     pub(super) fn weight(&self) -> Usage {
-        let bytes = if self.kind == Kind::Symlink { self.data.len() as u64 } else { self.size };
-        Usage { names: 1, bytes }
+        Usage { names: 1, bytes: self.quota_bytes() }
     }
 
     #[inline]

@@ -31,9 +31,6 @@ use crate::store::{DirectoryId, EntryId, Usage};
 
 /// About the memory that a new entry takes beside its name and details, as the log reckons for a bulk command.
 const ENTRY_BYTES: u64 = 64;
-/// An owner that lacks escrow wishes for this many more imports of the same size, which would fill a
-/// partition. A volume runs only one of these transactions at a time, so a load must need few.
-const IMPORTS_WISHED_FOR: u64 = 4096;
 
 /// The entries stay encoded, since a tally does not need them.
 pub struct AtomicImport<'a> {
@@ -110,12 +107,8 @@ impl Namespace {
     fn wishes_after(&self, trial: &Trial<'_>) -> Amounts {
         let split = trial.growth.iter().filter(|&(&id, _)| self.layout.get(id).is_some());
         let wishes = split.filter_map(|(_, &(id, need))| {
-            let Shortfall { directory, lacking, wish } =
-                self.shortfall(self.store.directory(id), need);
-            let [names, bytes] =
-                [need.names, need.bytes].map(|it| it.saturating_mul(IMPORTS_WISHED_FOR));
-            let wish = wish.max(Usage { names, bytes }).min(Usage::MOST);
-            (lacking != Usage::ZERO).then_some((directory, wish))
+            let directory = self.store.directory(id);
+            Some((directory.id(), self.wish_for_imports(directory, need)?))
         });
         wishes.take(MAX_SPLIT_DEPTH).collect()
     }

@@ -13,13 +13,14 @@
 //! makes everybody answer with a redirect, and a superfluous participant has nothing to say or do.
 //!
 //! Each kind of write has a file, with those three steps in order: [`entry`], [`rename`] and
-//! [`directory_wide`], [`import`], [`limits`], [`split`] and [`transfer`]. A [`compound`] write combines several.
+//! [`directory_wide`], [`import`], [`escrow`], [`limits`], [`split`] and [`transfer`]. A [`compound`] write combines several.
 //! [`file_move`] is a shorter way through the usual rename.
 
 mod collection;
 mod compound;
 mod directory_wide;
 mod entry;
+mod escrow;
 mod file_move;
 mod import;
 mod layout_preconditions;
@@ -59,6 +60,7 @@ enum Request<'a> {
     QuotaGet(Path<'a>),
     Split { path: Path<'a>, most_split_directories: u32, makes_room: bool },
     Merge(Path<'a>),
+    Escrow { path: Path<'a>, need: Usage },
     Transfer(Transfer<'a>),
     Compound(Compound<'a>),
     Reap,
@@ -155,6 +157,9 @@ impl<'a> Request<'a> {
                 Request::Split { path, most_split_directories, makes_room: options.makes_room }
             }
             Op::Merge { .. } => Request::Merge(path),
+            Op::Escrow { names, bytes, .. } => {
+                Request::Escrow { path, need: Usage { names, bytes } }
+            }
             Op::Transfer { start, end, to, .. } => {
                 let makes_room = options.makes_room;
                 Request::Transfer(Transfer { directory: path, start, end, to, makes_room })
@@ -203,6 +208,7 @@ impl<'a> Request<'a> {
             | Request::QuotaSet { path, .. }
             | Request::QuotaGet(path)
             | Request::Forget { path, .. }
+            | Request::Escrow { path, .. }
             | Request::Split { path, .. }
             | Request::Merge(path) => *path,
         }
@@ -234,6 +240,7 @@ fn judge<'a>(
             return Ok((Effect::Forget(path, receipt), Reply::Ok(answer)));
         }
         Request::Forget { .. } => return Err(Redirect::Misrouted.into()),
+        Request::Escrow { path, need } => escrow::judge(path, need, evidence)?,
         Request::Merge(path) => split::judge_merge(path, evidence)?,
         Request::Transfer(ref transfer) => transfer::judge(transfer, evidence)?,
     };
@@ -325,6 +332,10 @@ impl Namespace {
             }
             Request::Compound(compound) => {
                 self.state_compound(at, compound, transaction, &mut vote);
+                false
+            }
+            &Request::Escrow { path, need } => {
+                self.state_wishes(path, need, transaction, &mut vote);
                 false
             }
             &Request::Forget { path, receipt, is_asked } => {

@@ -103,6 +103,46 @@ fn one_transaction_brings_the_escrow_for_a_whole_load() {
     assert_eq!(transactions, 1);
 }
 
+fn escrow(path: &str, size: u64) -> Vec<u8> {
+    codec::encode(&Op::Escrow { path, names: size, bytes: size })
+}
+
+#[test]
+fn requests_for_escrow_run_side_by_side_and_bring_enough_for_a_whole_load() {
+    let mut service = spread(&[]);
+    service.log.is_checked = false;
+    let before = service.logical_digest();
+    let requests = [(A, "/v/a"), (A, "/v/b"), (B, "/v/x")].map(|(owner, path)| {
+        let (both, command) = ([home(), owner], escrow(path, 5000));
+        assert!(!service.is_locked(&both, &command, true));
+        service.begin_bytes(&both, &command)
+    });
+    for request in requests {
+        assert_eq!(service.finish(request), Reply::Ok(Answer::Done));
+    }
+    assert_eq!(service.logical_digest(), before);
+    for (round, (owner, first)) in [(A, 'a'), (B, 'x')].repeat(8).into_iter().enumerate() {
+        let paths = Vec::from_iter((0..5000).map(|file| format!("/v/{first}{round}.{file}")));
+        let all = batch(&Vec::from_iter(paths.iter().map(String::as_str)));
+        assert_eq!(service.send_import(Route::One(owner), &all), imported(5000, 0, None));
+    }
+    service.assert_idle();
+}
+
+#[test]
+fn requests_for_escrow_leave_a_quota_exact() {
+    let mut service = spread(&[]);
+    service.limit("/v", Some(40), None);
+    for _ in 0..100 {
+        let reply = service.send(Route::many([home(), B]), false, &escrow("/v/x", 50));
+        assert_eq!(reply, redirect(Redirect::NeedsHome));
+    }
+    let paths = Vec::from_iter((0..50).map(|file| format!("/v/a{file}")));
+    let all = batch(&Vec::from_iter(paths.iter().map(String::as_str)));
+    assert_eq!(service.import_from(A, &all), imported(40, 0, Some(Error::QuotaExceeded)));
+    service.assert_idle();
+}
+
 #[test]
 fn nothing_of_an_import_shows_before_its_commit_point() {
     let mut service = spread(&["/v/b"]);
@@ -224,6 +264,10 @@ fn overlap(chooser: &mut Chooser, service: &mut Service, undecided: &mut Vec<Pos
         some.shuffle(&mut chooser.rng);
         some.truncate(chooser.rng.random_range(2..8));
         let mut command = atomic(&all);
+        if chooser.rng.random_bool(0.4) {
+            command =
+                escrow(&chooser.path(), *[0, 1, 9000, 1 << 52].choose(&mut chooser.rng).unwrap());
+        }
         if chooser.rng.random_bool(0.1) {
             command = garble(command, &mut chooser.rng);
         }
