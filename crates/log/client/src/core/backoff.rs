@@ -105,6 +105,13 @@ impl Resends {
     }
 }
 
+/// A command that a replica tells to come again has passed through the whole log. So a large one rests for longer,
+/// or its copies would crowd out the commands that it waits for.
+pub fn for_size(rest: Duration, why: Refusal, bytes: u32) -> Duration {
+    const BYTES_PER_REST: u32 = 64 << 10;
+    if why == Refusal::Again { rest * (1 + bytes / BYTES_PER_REST) } else { rest }
+}
+
 impl Pauses {
     /// A pause is never extended, since the refusals that come during it are of earlier requests.
     pub fn begin(&mut self, destination: Destination, until: Time) {

@@ -313,6 +313,10 @@ impl Pending {
     }
 
     #[inline]
+    pub fn size_bytes(&self) -> u32 {
+        self.bytes.size_bytes()
+    }
+
     fn tag_of(&self, attempt: u32) -> Tag {
         Tag(self.first.0 + (u64::from(attempt) << self.place_bits))
     }

@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 
 use super::alarm::Alarm;
 use super::anchor::unmarked;
-use super::backoff::{Destination, Pauses, Resends};
+use super::backoff::{Destination, Pauses, Resends, for_size};
 use super::link::Link;
 use super::long_answers::LongAnswers;
 use super::numbering::{Numbering, Replaced};
@@ -587,7 +587,8 @@ impl Requests {
         }
         if is_latest && matches!(pending.stage, Stage::Sent { .. }) {
             let before = pending.refusals.count(why);
-            let due = now + self.backoff.after_refusal(why, before, &mut self.rng);
+            let rest = self.backoff.after_refusal(why, before, &mut self.rng);
+            let due = now + for_size(rest, why, pending.size_bytes());
             pending.stage = Stage::Resting { due };
             self.next_sweep = self.next_sweep.min(due);
         }
