@@ -422,3 +422,20 @@ async fn a_full_batch_is_imported_however_many_owners_it_has() {
     assert_ne!(outcome, Err(Failure::ImportTooWide.into()), "widest-import-is-refused");
     assert_eq!(outcome, Ok(all_created(&batch)));
 }
+
+/// Such transactions run one at a time, so hundreds of them once took minutes.
+#[tokio::test]
+async fn a_burst_of_imports_by_new_clients_into_empty_ranges_takes_no_transaction_with_entries() {
+    let site = spread_site().await;
+    let import = async |number: u32| {
+        let files = Namespace::from(with_empty_cache(&site).client().with_timeout(LONG));
+        let batch = files_named((0..5000).map(|it| format!("{}-{number}-{it}", number % 10)));
+        assert_eq!(files.execute(batch.op()).await, Ok(all_created(&batch)));
+        files.routes().counts()
+    };
+    let counts = futures_util::future::join_all((0..60).map(import)).await;
+    assert!(counts.iter().any(|it| it.redirected["needs_home"] > 0), "no owner lacked escrow");
+    assert_eq!(counts.iter().map(|it| it.transactions).sum::<u64>(), 0);
+    assert_eq!(site.files.quota_get("/v").await.unwrap().used_names, 60 * 5000);
+    site.check_replicas_agree().await;
+}

@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridlog_metadata::api::Op;
-use gridlog_metadata::{ImportBatch, ImportItem, NewEntry};
+use gridlog_metadata::api::{MAX_NUMBER, Op};
+use gridlog_metadata::{ImportBatch, ImportItem, NewEntry, Path};
 use gridlog_protocol::{PartitionId, codec};
 
 use super::RouteCache;
@@ -85,6 +85,46 @@ pub fn owners_of(table: &Table, volume: &str, items: &[u8]) -> Vec<PartitionId> 
     let owners =
         entries(volume, items).map(|(directory, it)| child_owner(table, directory, it.name));
     BTreeSet::from_iter(owners).into_iter().collect()
+}
+
+/// A request for the escrow of an import that has one owner.
+#[derive(Debug)]
+pub struct EscrowRequest {
+    path: String,
+    names: u64,
+    bytes: u64,
+}
+
+impl EscrowRequest {
+    /// Enough requests to cover every split directory that the entries are below. Each asks for all the entries.
+    pub fn all_for(table: &Table, import: Op<'_>) -> Vec<EscrowRequest> {
+        let Op::Import { path: volume, count, items } = import else { return Vec::new() };
+        let (mut children, mut bytes, mut last) = (BTreeMap::new(), 0u64, None);
+        for (directory, entry) in entries(volume, items) {
+            bytes = bytes.saturating_add(entry.quota_bytes());
+            if last.replace(directory) != Some(directory)
+                && let Ok(path) = Path::parse(directory)
+                && let depth @ 1.. = table.walk(path).split_depth
+            {
+                let mut names = path.names().chain([entry.name]);
+                let split = Vec::from_iter(names.by_ref().take(depth));
+                children.entry(split).or_insert(names.next().unwrap_or(entry.name));
+            }
+        }
+        // A request covers the directories above too, which come just before those below them.
+        let (mut requests, mut children) = (Vec::new(), children.into_iter().peekable());
+        while let Some((split, child)) = children.next() {
+            if children.peek().is_none_or(|(next, _)| !next.starts_with(&split)) {
+                let path = format!("/{}/{child}", split.join("/"));
+                requests.push(EscrowRequest { path, names: count.into(), bytes });
+            }
+        }
+        requests
+    }
+
+    pub fn op(&self) -> Op<'_> {
+        Op::Escrow { path: &self.path, names: self.names, bytes: self.bytes.min(MAX_NUMBER) }
+    }
 }
 
 pub fn path_of_entry(import: Op<'_>, index: u32) -> Option<String> {

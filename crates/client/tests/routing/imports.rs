@@ -65,13 +65,56 @@ fn an_import_for_several_owners_is_one_transaction_whose_result_the_home_partiti
     assert_eq!(script.outcome(), Ok(whole(created(4))));
 }
 
+const NEEDS_HOME: Reply = Reply::Redirect(Redirect::NeedsHome);
+
+fn escrow(path: &str, names: u64) -> api::Op<'_> {
+    api::Op::Escrow { path, names, bytes: names }
+}
+
 #[test]
-fn an_import_for_one_owner_is_one_command_unless_that_lacks_escrow() {
+fn an_import_for_one_owner_asks_for_escrow_without_its_entries() {
+    let split = ["/v/s", "/v/s/t", "/v/su"].map(|it| slice(it, &[("", 1)]));
+    let [s, t, su] = split;
+    let cache = cache_of([slice("/v", &[("", 1)]), s, t, su]);
+    let all = batch(&["/v/a", "/v/s/b", "/v/s/t/c/d", "/v/s/t/e", "/v/su/f"]);
+    let mut script = Script::new(&cache, all.op());
+    script.expect(Write(1), all.op(), NEEDS_HOME);
+    script.expect(Transaction(vec![home(), 1]), escrow("/v/s/t/c", 5), DONE);
+    script.expect(Transaction(vec![home(), 1]), escrow("/v/su/f", 5), DONE);
+    script.expect(Write(1), all.op(), whole(created(5)));
+    assert_eq!(script.outcome(), Ok(whole(created(5))));
+}
+
+#[test]
+fn an_import_is_a_transaction_if_a_request_brings_too_little_escrow_or_is_not_known() {
     let all = batch(&["/v/x", "/v/y"]);
-    let mut script = Script::new(&cache(), all.op());
-    script.expect(Write(2), all.op(), Reply::Redirect(Redirect::NeedsHome));
-    script.expect(Transaction(vec![home(), 2]), all.op(), whole(created(2)));
-    assert_eq!(script.outcome(), Ok(whole(created(2))));
+    let replies = [DONE, NEEDS_HOME, Reply::Err(Error::Invalid)].map(Ok);
+    for outcome in replies.into_iter().chain([Err(Failure::Denied)]) {
+        let mut script = Script::new(&cache(), all.op());
+        script.expect(Write(2), all.op(), NEEDS_HOME);
+        script.expect_request(Transaction(vec![home(), 2]), escrow("/v/x", 2));
+        script.deliver(outcome.clone().map(|reply| codec::encode(&reply)));
+        if outcome == Ok(DONE) {
+            script.expect(Write(2), all.op(), NEEDS_HOME);
+        }
+        script.expect(Transaction(vec![home(), 2]), all.op(), whole(created(2)));
+        assert_eq!(script.outcome(), Ok(whole(created(2))));
+    }
+}
+
+#[test]
+fn an_import_whose_one_owner_the_cache_lacked_is_no_transaction() {
+    let all = batch(&["/v/x", "/v/y"]);
+    let firsts =
+        [(RouteCache::default(), home(), needs(&[home(), 4], Some(0))), (cache(), 2, MISROUTED)];
+    for (cache, first, reply) in firsts {
+        let mut script = Script::new(&cache, all.op());
+        script.expect(Write(first), all.op(), reply);
+        script.expect(Read(home()), ask_routes("/v/x"), routes([slice("/v", &[("", 4)])]));
+        script.expect(Write(4), all.op(), MISROUTED);
+        script.expect(Read(home()), ask_routes("/v/x"), routes([slice("/v", &[("", 5)])]));
+        script.expect(Transaction(vec![home(), 5]), all.op(), whole(created(2)));
+    }
 }
 
 #[test]

@@ -3,6 +3,9 @@
 //! An import is atomic: one command if it has one owner, and otherwise one transaction. If the cache
 //! has the owners wrong, the home partition names them.
 //!
+//! A volume runs one such transaction at a time, and refuses most of a burst. So an import that may have one
+//! owner first asks for routes, or for that owner's escrow, in small requests. It is then sent alone again.
+//!
 //! Every participant keeps the whole command, so a batcher refuses a large import for very many owners.
 //! That import fails as [`Failure::ImportTooWide`].
 //!
@@ -12,14 +15,17 @@
 //! An import with entries passes one or stops at an error, so the answer shows which command ran.
 
 use gridlog_metadata::api::{self, Answer, Imported, Op, Redirect, Reply, partition_of};
-use gridlog_protocol::{MAX_PARTICIPANTS, Participants, codec};
+use gridlog_protocol::{MAX_PARTICIPANTS, Participants, Route, codec};
 
 use super::tasks::Task;
 use super::{Operation, Progress, op_of};
 use crate::Failure;
 use crate::routing::RouteCache;
 use crate::routing::destination::Needs;
-use crate::routing::import::path_of_entry;
+use crate::routing::import::{EscrowRequest, path_of_entry};
+
+/// An import that would need more requests, one after the other, is quicker as a transaction.
+const MOST_ESCROW_REQUESTS: usize = 8;
 
 impl Operation {
     pub(super) fn is_import(&self) -> bool {
@@ -69,12 +75,14 @@ impl Operation {
             Reply::NeedsParticipants { participants, misrouted } => {
                 self.on_needs_participants(cache, participants, misrouted);
             }
-            // Which entry is misrouted does not show, so the next attempt includes the home partition.
+            // Which entry is misrouted does not show, and only the home partition can tell.
             Reply::Redirect(Redirect::Misrouted) => {
+                self.needs.homes |= !self.may_go_alone_again();
                 self.note_redirect(cache, Redirect::Misrouted);
-                self.needs.homes = true;
                 self.ask_for_routes();
+                self.tasks.push_back(Task::RerouteImport);
             }
+            Reply::Redirect(Redirect::NeedsHome) => self.on_lack_of_escrow(cache),
             Reply::Redirect(redirect) => self.on_redirect(cache, redirect),
             Reply::Ok(Answer::Imported(it)) if it == Imported::default() && self.has_entries() => {
                 // It has been withdrawn, so no attempt of any call has run or can run.
@@ -86,6 +94,33 @@ impl Operation {
             // Before an upgrade, the home partition stored only the reply to an import's first part.
             _ => self.finish(Err(Failure::SessionExpired)),
         }
+    }
+
+    /// Whether the last attempt was the first, and was no transaction. A numbered import always needs the home.
+    fn may_go_alone_again(&self) -> bool {
+        self.setbacks == 0 && !self.needs.is_anchored && matches!(self.tried, Some(Route::One(_)))
+    }
+
+    fn on_lack_of_escrow(&mut self, cache: &RouteCache) {
+        self.note_redirect(cache, Redirect::NeedsHome);
+        let (Some(Route::One(owner)), Progress::None, false) =
+            (&self.tried, &self.progress, self.needs.is_anchored)
+        else {
+            return self.import_with_home();
+        };
+        let requests = EscrowRequest::all_for(&cache.table(), op_of(&self.command));
+        if !(1..=MOST_ESCROW_REQUESTS).contains(&requests.len()) {
+            return self.import_with_home();
+        }
+        let ask = |request| Task::AskEscrow { request, owner: *owner };
+        self.tasks.extend(requests.into_iter().map(ask));
+        self.progress = Progress::AskedForEscrow;
+    }
+
+    /// The next attempt is a transaction, which gets the room that it needs or stops at the right entry.
+    pub(super) fn import_with_home(&mut self) {
+        self.tasks.retain(|task| !matches!(task, Task::AskEscrow { .. }));
+        self.needs.homes = true;
     }
 
     /// Whether the import that the caller asked for has any.
@@ -102,8 +137,12 @@ impl Operation {
         misrouted: Option<u32>,
     ) {
         let why = if misrouted.is_some() { Redirect::Misrouted } else { Redirect::NeedsHolders };
+        let may_have_one_owner =
+            all.len() == 2 && misrouted == Some(0) && self.may_go_alone_again();
         self.note_redirect(cache, why);
-        self.needs.holders = all;
+        if !may_have_one_owner {
+            self.needs.holders = all;
+        }
         let path = misrouted.and_then(|index| path_of_entry(op_of(&self.command), index));
         self.tasks.extend(path.map(|path| Task::AskRoutes { path, after: None }));
     }

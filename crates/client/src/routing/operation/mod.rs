@@ -112,6 +112,8 @@ enum Progress {
     Page(Page),
     /// An empty import has taken the place of one that is too wide. See [`imports`].
     Withdrawal,
+    /// An import has asked for its owner's escrow.
+    AskedForEscrow,
     /// A `quota_get` is sent to these partitions as a logged read. See [`usage`].
     Usage(Participants),
     /// That read gave no answer.
@@ -231,6 +233,9 @@ impl Operation {
             ) => self.postpone_search(volume, asked),
             (Some(Task::AskTrashHolders { all, .. }), Err(Failure::Denied)) => {
                 self.add_holders(&all)
+            }
+            (Some(Task::AskEscrow { .. }), Err(Failure::Denied | Failure::Invalid)) => {
+                self.import_with_home();
             }
             // A count and a split are writes, but nobody can tell whether they ran.
             (task, Err(failure))

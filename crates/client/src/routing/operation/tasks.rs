@@ -14,6 +14,7 @@ use super::{Operation, op_of};
 use crate::routing::RouteCache;
 use crate::routing::counts::Event;
 use crate::routing::destination::split_directory;
+use crate::routing::import::EscrowRequest;
 use crate::routing::table::{Table, is_on};
 use crate::{Call, Failure};
 
@@ -59,6 +60,13 @@ pub enum Task {
         path: String,
         owner: PartitionId,
     },
+    /// See [`super::imports`].
+    AskEscrow {
+        request: EscrowRequest,
+        owner: PartitionId,
+    },
+    /// Makes an import a transaction, unless the routes that were just fetched send it elsewhere.
+    RerouteImport,
     /// Adds to a page's owners from the routes that were just fetched.
     AddPageOwners {
         start: String,
@@ -85,6 +93,7 @@ impl Task {
                 | Task::AskTrashHolders { .. }
                 | Task::FindLease { .. }
                 | Task::Split { .. }
+                | Task::AskEscrow { .. }
         )
     }
 }
@@ -105,6 +114,7 @@ impl Operation {
             Task::AwaitRoutes { waits } => self.await_routes(cache, waits),
             Task::Recheck => self.recheck(cache, now),
             Task::PlanSplits => self.plan_splits(),
+            Task::RerouteImport => self.needs.homes |= self.tried == Some(self.route(cache)),
             Task::AddPageOwners { start, owners } => {
                 let table = self.own_routes.take().unwrap_or_default();
                 self.add_page_owners(&table, &start, owners);
@@ -193,6 +203,7 @@ impl Operation {
             Task::Split { path, owner } => {
                 (Op::Split { path, most_split_directories }, Some(*owner))
             }
+            Task::AskEscrow { request, owner } => (request.op(), Some(*owner)),
             task => unreachable!("{task:?} is not a request"),
         };
         self.request = codec::encode(&op);
@@ -221,6 +232,8 @@ impl Operation {
             }
             (Task::AskTrashHolders { .. }, Ok(Reply::Ok(Answer::Holders(all))))
             | (Task::AskTrashHolders { all, .. }, _) => self.add_holders(&all),
+            (Task::AskEscrow { .. }, Ok(Reply::Ok(_))) => {}
+            (Task::AskEscrow { .. }, _) => self.import_with_home(),
             // An exchange or a transaction may move files beside the directory that needs the split.
             (Task::Split { .. }, Ok(Reply::Ok(_) | Reply::Err(Error::NotADirectory))) => {}
             (Task::Split { .. }, Ok(Reply::Redirect(Redirect::TableFull))) => {
