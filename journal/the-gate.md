@@ -133,7 +133,8 @@ A wait that ends only when the replica stops gaining would remove that demand. I
 A review counted 439 runs in the fault suite, so one chance failure in 630 refuses half of all changes, and 20 repeats usually miss such a case. It advised printing each bound beside what was measured.
 
 Every `within` and `wait_for` now notes how much of its time it used, so no case had to change. The runner prints the nearest, and how late a sleeping thread woke on the case's cores.
-Figures in verdicts are noted only where a case calls `exceeds`, which two do. About 70 more compare a figure in their `return`. Converting those means repeating each, mostly heavy cases of memory, and was left.
+Figures in verdicts are noted where a case calls `exceeds` or `percent_below`. A script rewrote 79 comparisons in 72 cases in that way. Undoing the rewrite in their syntax trees gives the old cases exactly, but for two
+where `a > b + margin` became `a - b > margin`. So they were not each repeated. Verdicts on an exact count, such as that no file is missing, have no margin.
 Stalls of the disk are not recorded, since a probe that syncs would change what the cases measure.
 
 Three cases had been named as unsteady. All ran on two cores of a busy machine.
@@ -146,5 +147,22 @@ Three cases had been named as unsteady. All ran on two cores of a busy machine.
 
 In 54 light cases of clients, the nearest was 3 of 10 s, in `blocked-follower-ignores-sigterm`.
 
-**Not done.** The wire's variant `OpenSession` is still served, though no client of 0.3.0 sends it. The fault suite's own client, the hostile drill and several scripts use it, and a provisional session ends after 15 s unless it is
-confirmed. So removing it changes those tests' loads, to save about ten lines.
+**The nearest bound of all** was the set-up of `slow-replicas-cannot-be-replaced DELAY_MS=2500`, where a new replica served after 37.2 s of 40. That is no chance: its first start waited for 14 syncs in a row.
+Two of those only raised the folder's format, a moment after two others had stored its membership. They are one step now, and the wait is SLOWFIG. Three more name the state machine in the replica's folder, and could overlap with the two that keep the first membership.
+
+## Two retired layouts
+
+- **The wire's `OpenSession`** is denied, and its number is reserved. No client of 0.2.0 or 0.3.0 sends it. Tests open provisional sessions instead, and the fault suite's own client confirms each, so its sessions have the same term as before.
+  The hostile drill does not confirm those of its floods, since an attack lasts 3 s and a provisional session 15.
+- **A refused `ca.pem`** travelled in a status as an empty list whose hash was a line number. It is a variant of its own now, converted where it is decoded. The bytes cannot change while release 0.3.0 may read them.
+
+## Libraries that were proposed
+
+A review named four libraries that might replace our code. We read that code again, and tried none of them.
+
+| Library | What it would replace | Verdict |
+| --- | --- | --- |
+| `etcetera` | Two lines that find the state folder | No shorter |
+| `atomic-write-file` | 17 lines that replace a certificate | Ours also takes a group's rights away when the group cannot be kept, which matters for a key |
+| `procfs` | 20 lines that parse two files | The search for limits, which is the hard part, would stay |
+| `rtnetlink` | [Nothing](bugs/bonded-clone-is-vouched-for.md) | |
