@@ -148,7 +148,7 @@ Three cases had been named as unsteady. All ran on two cores of a busy machine.
 In 54 light cases of clients, the nearest was 3 of 10 s, in `blocked-follower-ignores-sigterm`.
 
 **The nearest bound of all** was the set-up of `slow-replicas-cannot-be-replaced DELAY_MS=2500`, where a new replica served after 37.2 s of 40. That is no chance: its first start waited for 14 syncs in a row.
-Two of those only raised the folder's format, a moment after two others had stored its membership. They are one step now, and the wait is SLOWFIG. Three more name the state machine in the replica's folder, and could overlap with the two that keep the first membership.
+Two of those only raised the folder's format, a moment after two others had stored its membership. They are one step now, and the wait is 31.3 s. Three more name the state machine in the replica's folder, and could overlap with the two that keep the first membership.
 
 ## Two retired layouts
 
