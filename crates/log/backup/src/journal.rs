@@ -2,11 +2,15 @@
 
 use gridlog_protocol::wire::addressed::Addressed;
 use gridlog_protocol::wire::record::Entry;
-use gridlog_protocol::wire::value::{Batch, Broadcast};
+use gridlog_protocol::wire::value::{Batch, Broadcast, Value};
 use gridlog_protocol::{PartitionId, ShardId, codec};
 
-/// Whether `batch` has a record for any of the wanted partitions of `shard`.
-pub fn writes_to(is_wanted: &impl Fn(PartitionId) -> bool, shard: ShardId, batch: &Batch) -> bool {
+/// Whether `value` has a record for any of the wanted partitions of `shard`.
+pub fn writes_to(is_wanted: &impl Fn(PartitionId) -> bool, shard: ShardId, value: &Value) -> bool {
+    value.unpacked(shard).iter().any(|batch| has_record_for(is_wanted, shard, batch))
+}
+
+fn has_record_for(is_wanted: &impl Fn(PartitionId) -> bool, shard: ShardId, batch: &Batch) -> bool {
     let mut entries = batch.records_for(shard).flat_map(|records| Entry::each(&records.commands));
     let mut broadcast = codec::decode_each(&batch.broadcast).map_while(Result::ok);
     entries.any(|entry| match entry {

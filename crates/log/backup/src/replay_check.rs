@@ -30,7 +30,7 @@ impl<'a> ReplayCheck<'a> {
             return;
         }
         for (count, value) in (1..).zip(values) {
-            if value.batches().iter().any(|it| writes_to(&|_| true, self.copy.shard, it)) {
+            if writes_to(&|_| true, self.copy.shard, value) {
                 self.last_write = Some(after.plus(count));
             }
         }

@@ -330,7 +330,7 @@ impl Replicas {
                 Answer::Slots { values, .. } if !values.is_empty() => values,
                 _ => return Ok(true),
             };
-            if values.iter().flat_map(Value::batches).any(|it| writes_to(&is_wanted, shard, it)) {
+            if values.iter().any(|it| writes_to(&is_wanted, shard, it)) {
                 return Ok(true);
             }
             after = after.plus(values.len() as u64);

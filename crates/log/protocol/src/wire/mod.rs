@@ -16,6 +16,7 @@ pub mod healing;
 pub mod load;
 pub mod message;
 pub mod migration;
+pub mod packed;
 pub mod planner;
 pub mod pulse;
 pub mod rebuild;

@@ -125,6 +125,7 @@ fn is_covered(record: &Broadcast<'_>, rules: &mut Confinement) -> Option<bool> {
         | Broadcast::Growth(_)
         | Broadcast::Message(_)
         | Broadcast::OnBehalf { .. }
+        | Broadcast::Packed(_)
         | Broadcast::SessionCapacity { .. }
         | Broadcast::TransactionInRelease01 { .. }
         | Broadcast::VoteInRelease01 { .. }

@@ -1,5 +1,6 @@
 //! What a slot holds.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -190,6 +191,8 @@ pub enum Broadcast<'a> {
     /// An encoded [`Addressed::Message`](super::addressed::Addressed::Message) whose copies, one for
     /// each shard with a recipient, would not fit in a batch. It is written from format 5 on.
     Message(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
+    /// The only broadcast record of a [packed](super::packed) batch. Anywhere else it has no effect.
+    Packed(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
 }
 
 /// By a vote, its transaction would add `bytes` to `account`.
@@ -223,6 +226,7 @@ impl Broadcast<'_> {
             | Broadcast::Memory(_)
             | Broadcast::Growth(_)
             | Broadcast::OnBehalf { .. }
+            | Broadcast::Packed(_)
             | Broadcast::Watch(_) => 0,
         }
     }
@@ -271,11 +275,22 @@ impl Value {
         Value { stamp: self.stamp, body }
     }
 
+    /// As they are stored. Whoever reads their records needs [`unpacked`](Self::unpacked).
     pub fn batches(&self) -> &[Batch] {
         match &self.body {
             Body::Batches(batches) => batches,
             Body::Reconfigure(_) => &[],
         }
+    }
+
+    /// The batches as their senders made them. They may lack the records of other shards.
+    pub fn unpacked(&self, shard: ShardId) -> Cow<'_, [Batch]> {
+        self.unpack(shard).map_or(Cow::Borrowed(self.batches()), Cow::Owned)
+    }
+
+    /// The same, or `None` if the value is not [packed](super::packed).
+    pub fn unpack(&self, shard: ShardId) -> Option<Vec<Batch>> {
+        if let [only] = self.batches() { only.unpack(shard) } else { None }
     }
 
     pub fn membership(&self) -> Option<&Arc<Membership>> {
@@ -285,7 +300,7 @@ impl Value {
         }
     }
 
-    /// Roughly how much room it takes, in memory or encoded.
+    /// Roughly how much room it takes once it is unpacked, in memory or encoded.
     pub fn size_bytes(&self) -> usize {
         64 + self.batches().iter().map(Batch::size_bytes).sum::<usize>()
     }
@@ -306,7 +321,13 @@ impl Batch {
         self.by_shard.iter().filter(move |shard_records| shard_records.shard == shard)
     }
 
+    /// Roughly how much room it takes once it is unpacked.
     pub fn size_bytes(&self) -> usize {
+        self.wire_bytes().max(self.unpacked_bytes().unwrap_or(0))
+    }
+
+    /// Roughly how much room it takes as it is.
+    pub fn wire_bytes(&self) -> usize {
         16 + self.broadcast.len()
             + self.by_shard.iter().map(|s| 8 + s.commands.len()).sum::<usize>()
     }

@@ -125,6 +125,7 @@ fn no_record_that_only_replicas_write_passes() {
             cast_ms: 0,
         }),
         Broadcast::OnBehalf { transaction: at, session: client },
+        Broadcast::Packed(&[0, 0]),
         Broadcast::SessionCapacity { replica: responder, sessions: 0 },
         Broadcast::MemoryInRelease01 { shard: ShardId(0), has_free_memory: false },
         Broadcast::TransactionInRelease01 { partitions, responder, command },

@@ -5,8 +5,8 @@ use gridlog_protocol::wire::catch_up::Question::{After, QuickestAfter, Rebuild};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::Replies;
 use gridlog_protocol::wire::record::Record;
-use gridlog_protocol::wire::value::{Placed, Query, ReplyTo, Value};
-use gridlog_protocol::{LogId, NodeId, Slot, codec};
+use gridlog_protocol::wire::value::{Body, Placed, Query, ReplyTo, Value};
+use gridlog_protocol::{LogId, NodeId, ShardId, Slot, codec};
 use gridlog_replica::{Event, Job, Loaded, Outcome, Round};
 
 #[derive(Default)]
@@ -54,6 +54,7 @@ impl Register {
     fn run_round(&mut self, round: &Round, me: NodeId) -> Outcome {
         let mut outcome = Outcome::default();
         for (_, value) in &round.slots {
+            let value = &unpacked(value);
             for (responder, Placed { command, .. }) in commands(value) {
                 self.contents = command.bytes.to_vec();
                 let answers = responder == me || round.also_answers_for == Some(responder);
@@ -76,9 +77,16 @@ impl Register {
 
 /// The writes in a value, as text.
 pub fn writes(value: &Value) -> Vec<String> {
-    commands(value)
+    commands(&unpacked(value))
         .map(|(_, placed)| String::from_utf8_lossy(placed.command.bytes).into())
         .collect()
+}
+
+/// A replica is sent only one shard's records.
+fn unpacked(value: &Value) -> Value {
+    let slice = value.batches().iter().flat_map(|batch| &batch.by_shard).next();
+    let batches = value.unpack(slice.map_or(ShardId(0), |it| it.shard));
+    batches.map_or(value.clone(), |it| Value { stamp: value.stamp, body: Body::Batches(it) })
 }
 
 fn commands(value: &Value) -> impl Iterator<Item = (NodeId, Placed<'_>)> {

@@ -1,0 +1,250 @@
+//! From format 6 on, a proxy leader compresses the batches of a slot before it sends them anywhere.
+//!
+//! The result is one *packed* [`Batch`], whose widths are the sums of theirs. Its only broadcast record
+//! holds what they have for all shards, and each of its slices holds all that they have for one shard.
+//! So it is narrowed, voted on and stored like any other, and only those who read records unpack it.
+//!
+//! The unit is a slot's records for one shard, because one batch seldom has two paths in a directory.
+//! `journal/fewer-bytes-in-the-log.md` has the figures.
+//!
+//! Invariants:
+//!
+//! - Unpacking gives a shard the same batches, and so the same positions, as narrowing them would have.
+//! - [`Batch::size_bytes`] counts what a packed batch unpacks to. So a limit on values in memory still
+//!   bounds the work and the memory that they lead to.
+//! - Nothing unpacks to more than [`MOST_GAIN`] times its size. So does a limit on the bytes of a file.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
+
+use super::value::{Batch, Broadcast, ShardRecords};
+use crate::{LogFormat, NodeId, ShardId, codec};
+
+/// What compresses better than this is padded.
+const MOST_GAIN: usize = 4;
+/// Zstandard takes several microseconds to begin, and gains little on fewer bytes.
+const LEAST_COMPRESSED_BYTES: usize = 512;
+/// The quickest level that also codes single bytes by their frequency.
+const LEVEL: i32 = 1;
+
+thread_local! {
+    // These only keep their buffers. What they make depends on nothing but their input.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Some bytes, which are compressed unless `stored` has their length. Padding may follow its encoding.
+#[derive(Serialize, Deserialize)]
+struct Piece<'a> {
+    unpacked_bytes: usize,
+    #[serde(with = "serde_bytes")]
+    stored: &'a [u8],
+}
+
+/// What one batch has for all shards. The broadcast record's piece has one of these for each batch.
+#[derive(Serialize, Deserialize)]
+struct Common<'a> {
+    width: u32,
+    broadcast_width: u32,
+    #[serde(with = "serde_bytes")]
+    broadcast: &'a [u8],
+}
+
+/// A slice of the batch with this index. A shard's piece has a sequence of these.
+#[derive(Serialize, Deserialize)]
+struct Slice<'a> {
+    batch: usize,
+    responder: NodeId,
+    #[serde(with = "serde_bytes")]
+    commands: &'a [u8],
+}
+
+/// What a slot of this format is to hold in place of `batches`: one packed batch, if that is smaller.
+pub fn pack(batches: Vec<Batch>, format: LogFormat) -> Vec<Batch> {
+    let bytes: usize = batches.iter().map(Batch::size_bytes).sum();
+    let is_worth_trying = format >= LogFormat::V6 && bytes >= LEAST_COMPRESSED_BYTES;
+    match is_worth_trying.then(|| packed(&batches)).flatten() {
+        Some(packed) if packed.wire_bytes() < bytes => vec![packed],
+        _ => batches,
+    }
+}
+
+/// `None` if the sum of the widths is too great for one batch.
+fn packed(batches: &[Batch]) -> Option<Batch> {
+    let (mut common, mut widths) = (Vec::new(), (0u32, 0u32));
+    let mut by_shard = BTreeMap::<ShardId, Vec<Slice<'_>>>::new();
+    for (batch, &Batch { width, broadcast_width, ref broadcast, by_shard: ref slices }) in
+        batches.iter().enumerate()
+    {
+        widths = (widths.0.checked_add(width)?, widths.1.checked_add(broadcast_width)?);
+        codec::append(&Common { width, broadcast_width, broadcast }, &mut common);
+        for &ShardRecords { shard, responder, ref commands } in slices {
+            by_shard.entry(shard).or_default().push(Slice { batch, responder, commands });
+        }
+    }
+    let by_shard = by_shard.into_iter().map(|(shard, slices)| {
+        let mut bytes = Vec::with_capacity(codec::encoded_bytes(&slices));
+        slices.iter().for_each(|slice| codec::append(slice, &mut bytes));
+        ShardRecords { shard, responder: slices[0].responder, commands: compress(&bytes).into() }
+    });
+    let broadcast = codec::encode(&Broadcast::Packed(&compress(&common))).into();
+    let (width, broadcast_width) = widths;
+    Some(Batch { width, broadcast_width, broadcast, by_shard: by_shard.collect() })
+}
+
+/// Returns an encoded [`Piece`].
+fn compress(bytes: &[u8]) -> Vec<u8> {
+    let frame = (bytes.len() >= LEAST_COMPRESSED_BYTES)
+        .then(|| COMPRESSOR.with_borrow_mut(|it| it.compress(bytes).ok()))
+        .flatten();
+    let stored = frame.as_deref().filter(|it| it.len() < bytes.len()).unwrap_or(bytes);
+    let mut piece = codec::encode(&Piece { unpacked_bytes: bytes.len(), stored });
+    piece.resize(piece.len().max(bytes.len().div_ceil(MOST_GAIN)), 0);
+    piece
+}
+
+impl<'a> Piece<'a> {
+    fn parse(encoded: &'a [u8]) -> Option<Piece<'a>> {
+        let piece: Piece = codec::take(&mut { encoded }).ok()?;
+        (piece.unpacked_bytes <= encoded.len() * MOST_GAIN).then_some(piece)
+    }
+
+    fn unpack(self) -> Option<Bytes> {
+        let Piece { unpacked_bytes, stored } = self;
+        if stored.len() == unpacked_bytes {
+            return Some(Bytes::copy_from_slice(stored));
+        }
+        let bytes = DECOMPRESSOR.with_borrow_mut(|it| it.decompress(stored, unpacked_bytes)).ok()?;
+        (bytes.len() == unpacked_bytes).then(|| bytes.into())
+    }
+}
+
+impl Batch {
+    /// The piece with what is for all shards, if the batch is packed.
+    #[inline]
+    fn common_piece(&self) -> Option<&[u8]> {
+        match codec::decode(&self.broadcast) {
+            Ok(Broadcast::Packed(piece)) => Some(piece),
+            _ => None,
+        }
+    }
+
+    /// Roughly how many bytes it unpacks to, if it is packed.
+    pub(super) fn unpacked_bytes(&self) -> Option<usize> {
+        let pieces = [self.common_piece()?].into_iter();
+        let pieces = pieces.chain(self.by_shard.iter().map(|it| &it.commands[..]));
+        Some(pieces.filter_map(Piece::parse).map(|it| it.unpacked_bytes).sum())
+    }
+
+    /// The batches that were packed into this one, without the other shards' records. `None` if it is
+    /// not packed.
+    ///
+    /// A garbled piece has no records, as a garbled slice has none after the damage. If the common
+    /// piece is garbled, the batch only takes its positions.
+    pub(super) fn unpack(&self, shard: ShardId) -> Option<Vec<Batch>> {
+        let unpack = |piece: &[u8]| Piece::parse(piece).and_then(Piece::unpack);
+        let Some(common) = unpack(self.common_piece()?) else {
+            return Some(vec![Batch { width: self.width, ..Batch::default() }]);
+        };
+        let each = codec::decode_each(&common).map_while(Result::ok);
+        let mut batches = Vec::from_iter(each.map(|Common { width, broadcast_width, broadcast }| {
+            let broadcast = common.slice_ref(broadcast);
+            Batch { width, broadcast_width, broadcast, by_shard: Vec::new() }
+        }));
+        for slices in self.records_for(shard).filter_map(|it| unpack(&it.commands)) {
+            for slice in codec::decode_each::<Slice>(&slices).map_while(Result::ok) {
+                let (responder, commands) = (slice.responder, slices.slice_ref(slice.commands));
+                if let Some(batch) = batches.get_mut(slice.batch) {
+                    batch.by_shard.push(ShardRecords { shard, responder, commands });
+                }
+            }
+        }
+        Some(batches)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const SHARDS: u16 = 4;
+
+    /// Its bytes are drawn from so many `symbols`, which decides how well they compress.
+    fn random_batches(rng: &mut SmallRng, symbols: u16) -> Vec<Batch> {
+        let bytes = |rng: &mut SmallRng| {
+            let length = [0, 3, 300, 3000][rng.random_range(0..4)];
+            Bytes::from_iter((0..length).map(|_| rng.random_range(0..symbols) as u8))
+        };
+        let batch = |rng: &mut SmallRng| {
+            let by_shard = Vec::from_iter((0..rng.random_range(0..6)).map(|_| ShardRecords {
+                shard: ShardId(rng.random_range(0..SHARDS)),
+                responder: NodeId(rng.random_range(0..9)),
+                commands: bytes(rng),
+            }));
+            let (width, broadcast_width) = (rng.random_range(0..999), rng.random_range(0..9));
+            Batch { width, broadcast_width, broadcast: bytes(rng), by_shard }
+        };
+        (0..rng.random_range(1..6)).map(|_| batch(rng)).collect()
+    }
+
+    #[test]
+    fn each_shard_unpacks_what_narrowing_would_have_given_it() {
+        let rng = &mut SmallRng::seed_from_u64(1);
+        for symbols in [1, 2, 32, 256].repeat(100) {
+            let batches = random_batches(rng, symbols);
+            let packed = packed(&batches).unwrap();
+            assert_eq!(packed.width, batches.iter().map(|it| it.width).sum());
+            for shard in (0..=SHARDS).map(ShardId) {
+                let narrowed = Vec::from_iter(batches.iter().map(|it| it.for_shard(shard)));
+                assert_eq!(packed.unpack(shard).unwrap(), narrowed);
+                let packed = packed.for_shard(shard);
+                assert_eq!(packed.unpack(shard).unwrap(), narrowed);
+                let bytes: usize = narrowed.iter().map(Batch::size_bytes).sum();
+                assert!(packed.size_bytes().abs_diff(bytes) < 200);
+                assert!(packed.size_bytes() <= MOST_GAIN * packed.wire_bytes());
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_slot_of_format_6_that_gains_is_packed() {
+        let of = |commands: Vec<u8>, width| {
+            let (shard, responder, commands) = (ShardId(0), NodeId(1), commands.into());
+            let by_shard = vec![ShardRecords { shard, responder, commands }];
+            vec![Batch { width, by_shard, ..Batch::default() }; 2]
+        };
+        let is_packed = |batches: Vec<Batch>, format| pack(batches.clone(), format) != batches;
+        assert!(is_packed(of(vec![7; 1000], 1), LogFormat::V6));
+        assert!(!is_packed(of(vec![7; 1000], 1), LogFormat::V5));
+        assert!(!is_packed(of(vec![7; 100], 1), LogFormat::V6));
+        assert!(!is_packed(of(vec![7; 1000], u32::MAX), LogFormat::V6));
+        let noise = SmallRng::seed_from_u64(1).random_iter().take(1000).collect();
+        assert!(!is_packed(of(noise, 1)[..1].to_vec(), LogFormat::V6));
+    }
+
+    #[test]
+    fn a_garbled_piece_unpacks_to_no_more_than_its_bound() {
+        let rng = &mut SmallRng::seed_from_u64(2);
+        for _ in 0..2000 {
+            let mut packed = packed(&random_batches(rng, 8)).unwrap();
+            let piece = match packed.by_shard.first_mut() {
+                Some(slice) if rng.random() => &mut slice.commands,
+                _ => &mut packed.broadcast,
+            };
+            let mut bytes = piece.to_vec();
+            bytes[rng.random_range(0..piece.len().min(40))] = rng.random();
+            *piece = bytes.into();
+            let batches = (0..SHARDS).filter_map(|it| packed.unpack(ShardId(it))).flatten();
+            let bytes: usize = batches.flat_map(|it| it.by_shard).map(|it| it.commands.len()).sum();
+            assert!(bytes <= MOST_GAIN * packed.wire_bytes());
+        }
+    }
+}
