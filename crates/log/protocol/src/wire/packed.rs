@@ -119,7 +119,8 @@ impl<'a> Piece<'a> {
         if stored.len() == unpacked_bytes {
             return Some(Bytes::copy_from_slice(stored));
         }
-        let bytes = DECOMPRESSOR.with_borrow_mut(|it| it.decompress(stored, unpacked_bytes)).ok()?;
+        let bytes =
+            DECOMPRESSOR.with_borrow_mut(|it| it.decompress(stored, unpacked_bytes)).ok()?;
         (bytes.len() == unpacked_bytes).then(|| bytes.into())
     }
 }
@@ -152,10 +153,11 @@ impl Batch {
             return Some(vec![Batch { width: self.width, ..Batch::default() }]);
         };
         let each = codec::decode_each(&common).map_while(Result::ok);
-        let mut batches = Vec::from_iter(each.map(|Common { width, broadcast_width, broadcast }| {
-            let broadcast = common.slice_ref(broadcast);
-            Batch { width, broadcast_width, broadcast, by_shard: Vec::new() }
-        }));
+        let mut batches =
+            Vec::from_iter(each.map(|Common { width, broadcast_width, broadcast }| {
+                let broadcast = common.slice_ref(broadcast);
+                Batch { width, broadcast_width, broadcast, by_shard: Vec::new() }
+            }));
         for slices in self.records_for(shard).filter_map(|it| unpack(&it.commands)) {
             for slice in codec::decode_each::<Slice>(&slices).map_while(Result::ok) {
                 let (responder, commands) = (slice.responder, slices.slice_ref(slice.commands));
