@@ -119,9 +119,12 @@ impl<'a> Piece<'a> {
         if stored.len() == unpacked_bytes {
             return Some(Bytes::copy_from_slice(stored));
         }
-        let bytes =
-            DECOMPRESSOR.with_borrow_mut(|it| it.decompress(stored, unpacked_bytes)).ok()?;
-        (bytes.len() == unpacked_bytes).then(|| bytes.into())
+        let decompress = |with: &mut Decompressor<'_>| {
+            with.decompress(stored, unpacked_bytes).ok().filter(|it| it.len() == unpacked_bytes)
+        };
+        // Only the bytes may make a piece count as garbled, and not a fault in this thread's tables.
+        let afresh = || decompress(&mut Decompressor::default());
+        DECOMPRESSOR.with_borrow_mut(decompress).or_else(afresh).map(Bytes::from)
     }
 }
 
