@@ -10,6 +10,7 @@ use std::task::{Context, Poll, ready};
 
 use gridlog_protocol::Member;
 use gridlog_transport::local::{self, ListenerProcess, Verdict};
+use gridlog_transport::mailbox::{self, Bypass};
 use gridlog_transport::tls::{Holder, Kind, Peer, SIGNS_NAME, Tls, sign_name};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
@@ -22,7 +23,7 @@ use crate::stream::Stream;
 pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn Stream>> {
     let socket = local::connect(&sidecar.address)?;
     let listener = ListenerProcess::of(&socket)?;
-    let stream = LocalStream::new(socket)?;
+    let stream = LocalStream { awaits_offer: tls.is_none(), ..LocalStream::new(socket)? };
     let Some(tls) = tls else { return Ok(Box::new(stream)) };
     // Files that cannot be used leave the old certificate in place, which may yet be good.
     _ = tls.reload();
@@ -41,12 +42,15 @@ pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn 
     stream.write_all(&local::opening(listener, is_signed.then(sign).transpose()?)).await?;
     stream.flush().await?;
     let drops_tls = stream.read_u8().await? == Verdict::DropTls as u8;
+    stream.get_mut().0.awaits_offer = true;
     Ok(match drops_tls {
         true => Box::new(Revocable::new(stream.into_inner().0, peer, tls).begun_at(grant_version)),
         false => Box::new(Revocable::new(stream, peer, tls).begun_at(grant_version)),
     })
 }
 
+/// A local socket, and the [mailboxes](mailbox) beside it.
+///
 /// A Unix socket reports that it has room whenever its peer reads. With tokio's own stream, that
 /// would wake the client's thread twice for each request. This one waits for room only while the
 /// socket is full. It uses tokio's ends of a pipe, since each of them waits for one thing only.
@@ -54,34 +58,78 @@ struct LocalStream {
     socket: Receiver,
     /// A second descriptor of the same socket.
     awaiting_room: Option<Sender>,
+    bypass: Bypass,
+    /// Set once the sidecar is known to be one, until it has made its offer.
+    awaits_offer: bool,
+    /// Rings when answers have been posted.
+    bell: Option<Sender>,
 }
 
 impl LocalStream {
     fn new(socket: UnixStream) -> io::Result<LocalStream> {
-        let socket = Receiver::from_owned_fd_unchecked(socket.into())?;
-        Ok(LocalStream { socket, awaiting_room: None })
+        Ok(LocalStream {
+            socket: Receiver::from_owned_fd_unchecked(socket.into())?,
+            awaiting_room: None,
+            bypass: Bypass::default(),
+            awaits_offer: false,
+            bell: None,
+        })
+    }
+
+    /// Whether the bell has rung since the last call.
+    fn take_ring(&self, cx: &mut Context<'_>) -> bool {
+        let Some(bell) = &self.bell else { return false };
+        let has_rung = matches!(bell.poll_write_ready(cx), Poll::Ready(Ok(())));
+        if has_rung {
+            _ = bell.try_io(|| Err::<(), _>(WouldBlock.into()));
+        }
+        has_rung
+    }
+
+    /// Reads the mailbox, and the socket if that has news.
+    fn read_now(&mut self, room: &mut [u8]) -> io::Result<usize> {
+        let LocalStream { socket, bypass, awaits_offer, .. } = self;
+        let mut offered = Vec::new();
+        let outcome = bypass.read(room, |room| {
+            let mut count = 0;
+            let outcome = socket.try_io(|| {
+                count = match awaits_offer {
+                    true => mailbox::receive_with_offer(&socket, room, &mut offered)?,
+                    false => (&*SockRef::from(&socket)).read(room)?,
+                };
+                // A short read has emptied the socket, which saves the read that would only say so.
+                // An offer ends a read early, even if its descriptors could not be received.
+                let is_empty = (1..room.len()).contains(&count) && !*awaits_offer;
+                if is_empty { Err(WouldBlock.into()) } else { Ok(()) }
+            });
+            if count > 0 { Ok(count) } else { outcome.map(|()| 0) }
+        });
+        // An offer comes with the first bytes of the reply, or not at all.
+        if outcome.is_ok()
+            && std::mem::take(awaits_offer)
+            && let Ok(mut accepted) = mailbox::accept(offered)
+        {
+            self.bell =
+                accepted.bell.take().and_then(|it| Sender::from_owned_fd_unchecked(it).ok());
+            accepted.conclude(bypass, self.bell.is_some());
+        }
+        outcome
     }
 }
 
 impl AsyncRead for LocalStream {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         loop {
-            ready!(self.socket.poll_read_ready(cx))?;
-            let (room, mut count) = (buffer.initialize_unfilled(), 0);
-            let outcome = self.socket.try_io(|| {
-                count = (&*SockRef::from(&self.socket)).read(room)?;
-                // A short read has emptied the socket, which saves the read that would only say so.
-                if (1..room.len()).contains(&count) { Err(WouldBlock.into()) } else { Ok(()) }
-            });
-            buffer.advance(count);
-            match outcome {
-                Err(error) if error.kind() == WouldBlock && count == 0 => {}
-                _ if count > 0 => return Poll::Ready(Ok(())),
-                outcome => return Poll::Ready(outcome),
+            if !self.bypass.has_unread() && !self.take_ring(cx) {
+                ready!(self.socket.poll_read_ready(cx))?;
+            }
+            match self.read_now(buffer.initialize_unfilled()) {
+                Err(error) if error.kind() == WouldBlock => {}
+                outcome => return Poll::Ready(outcome.map(|count| buffer.advance(count))),
             }
         }
     }
@@ -89,21 +137,23 @@ impl AsyncRead for LocalStream {
 
 impl AsyncWrite for LocalStream {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        let LocalStream { socket, awaiting_room, bypass, .. } = self.get_mut();
         loop {
-            if let Some(socket) = &self.awaiting_room {
+            if let Some(socket) = awaiting_room {
                 ready!(socket.poll_write_ready(cx))?;
-                self.awaiting_room = None;
+                *awaiting_room = None;
             }
-            match SockRef::from(&self.socket).send_with_flags(bytes, libc::MSG_NOSIGNAL) {
+            let send = |it: &[u8]| SockRef::from(&socket).send_with_flags(it, libc::MSG_NOSIGNAL);
+            match bypass.write(bytes, send) {
                 Err(error) if error.kind() == WouldBlock => {
-                    let socket = self.socket.as_fd().try_clone_to_owned()?;
-                    self.awaiting_room = Some(Sender::from_owned_fd_unchecked(socket)?);
+                    let socket = socket.as_fd().try_clone_to_owned()?;
+                    *awaiting_room = Some(Sender::from_owned_fd_unchecked(socket)?);
                 }
-                outcome => return Poll::Ready(outcome),
+                outcome => return Poll::Ready(outcome.map(|written| written.bytes)),
             }
         }
     }

@@ -5,11 +5,12 @@
 
 use std::collections::BinaryHeap;
 
-use gridlog_protocol::{ConnId, Formats, Principal};
+use gridlog_protocol::{ConnId, Draft, Formats, Principal};
 use mio::Token;
 
 use super::connection::{Connection, Key, Party};
 use super::hangup::Hangup;
+use super::mailboxes::Local;
 use super::{Endpoint, Notice, socket};
 use crate::frame::HEADER_BYTES;
 use crate::handshake::Rejection;
@@ -72,6 +73,10 @@ impl Endpoint {
         if is_confined {
             socket::limit_unsent_bytes(&self.connections[key].stream.socket);
         }
+        // Release 0.3 knows of no offers.
+        if Draft::of(formats.newest).is_some() {
+            self.offer_mailboxes(key);
+        }
         self.welcome(key, Party::Client(conn), formats);
         let introduction = self.connections[key].stream.take_introduction();
         self.notices.push(Notice::ClientOpened(conn, holder, introduction));
@@ -84,7 +89,8 @@ impl Endpoint {
         let is_busy = self.io_threads.on_read(self.limits.busy_reads_per_second, self.now);
         let Connection { stream, blocked, .. } = &mut self.connections[key];
         // A thread would report bytes that are waiting, but not the room that a full socket awaits.
-        if is_busy && stream.delegated.is_none() && !*blocked {
+        let has_mailboxes = stream.local.as_ref().is_some_and(Local::has_mailboxes);
+        if is_busy && stream.delegated.is_none() && !*blocked && !has_mailboxes {
             self.poller.forget(&stream.socket)?;
             stream.delegated = Some(self.io_threads.delegate(stream.socket.clone(), Token(key)));
         }
@@ -99,8 +105,19 @@ impl Endpoint {
         }
     }
 
-    fn is_full(&self) -> bool {
-        self.connections.len() - self.strangers.len() >= self.limits.connections
+    /// Whether it has no descriptor for another connection, even once mailboxes have given up theirs.
+    fn is_full(&mut self) -> bool {
+        while self.descriptors_in_use() >= self.limits.connections {
+            if !self.release_a_bell() {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Of those that [`Limits::connections`](super::Limits::connections) bounds.
+    pub(super) fn descriptors_in_use(&self) -> usize {
+        self.connections.len() - self.strangers.len() + self.mailboxes.descriptors()
     }
 
     /// A connection of the tenant that has the most, if that is `at_least` so many.

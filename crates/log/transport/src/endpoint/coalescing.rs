@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use super::meter::Meter;
 
-const SHORTEST_GAP: Duration = Duration::from_micros(200);
+pub const SHORTEST_GAP: Duration = Duration::from_micros(200);
 const LONGEST_GAP: Duration = Duration::from_micros(800);
 /// Linux lets a thread oversleep by this much.
 pub const TIMER_SLACK: Duration = Duration::from_micros(50);
@@ -33,12 +33,17 @@ impl Coalescing {
         self.reads.count();
     }
 
+    /// Whether many clients keep the thread so busy that it pauses.
+    pub fn is_on(&mut self, clients: usize, now: Instant) -> bool {
+        self.reads.last_period(now) >= BUSY_READS && clients >= MANY_CLIENTS
+    }
+
     /// How long to sleep after the round that `began` then, before looking for more work.
     pub fn pause(&mut self, clients: usize, began: Instant, now: Instant) -> Duration {
-        let reads = self.reads.last_period(now);
-        if reads < BUSY_READS || clients < MANY_CLIENTS {
+        if !self.is_on(clients, now) {
             return Duration::ZERO;
         }
+        let reads = self.reads.last_period(now);
         let end = began + (SHORTEST_GAP * reads / BUSY_READS).min(LONGEST_GAP);
         end.saturating_duration_since(now + TIMER_SLACK)
     }

@@ -21,6 +21,7 @@ use super::coalescing::Coalescing;
 use super::meter::{Meter, PERIOD};
 use super::poller::{Poller, Readiness, Waker};
 use super::socket::Socket;
+use crate::mailbox::Bell;
 
 /// The most that is held for one socket. No tenant is charged for it, as for the kernel's buffers.
 const READ_AHEAD_BYTES: usize = 2 << 10;
@@ -30,14 +31,18 @@ const KEPT_BYTES: usize = 512;
 
 /// The event loop's side of the threads. Dropping it stops them.
 pub struct IoThreads {
-    threads: Vec<Arc<Mailbox>>,
+    threads: Vec<Arc<JobQueue>>,
     ready: Arc<Mutex<Vec<Readiness>>>,
     /// The event loop's reads of clients' sockets, delegated or not.
     reads: Meter,
+    /// Whether the last of those found it busy.
+    is_busy: bool,
+    /// For each thread, the bells that this round has to ring.
+    bells: Vec<Vec<Arc<Bell>>>,
 }
 
 /// What the event loop has for one thread to do.
-struct Mailbox {
+struct JobQueue {
     jobs: Mutex<Vec<Job>>,
     waker: Waker,
 }
@@ -45,6 +50,7 @@ struct Mailbox {
 enum Job {
     Adopt(Arc<Shared>),
     Write(Token),
+    Ring(Vec<Arc<Bell>>),
     Close(Token),
     Stop,
 }
@@ -52,7 +58,7 @@ enum Job {
 /// A socket that an I/O thread looks after.
 pub struct Delegated {
     shared: Arc<Shared>,
-    thread: Arc<Mailbox>,
+    thread: Arc<JobQueue>,
 }
 
 struct Shared {
@@ -78,20 +84,21 @@ impl IoThreads {
     /// `event_loop` is woken when there is something to [collect](Self::collect).
     pub fn start(count: usize, event_loop: &Waker) -> io::Result<IoThreads> {
         let reads = Meter::new(Instant::now());
-        let mut all = IoThreads { threads: Vec::new(), ready: Arc::default(), reads };
+        let (threads, bells) = (Vec::new(), vec![Vec::new(); count]);
+        let mut all = IoThreads { threads, ready: Arc::default(), reads, is_busy: false, bells };
         for index in 0..count {
             let poller = Poller::new()?;
-            let mailbox = Arc::new(Mailbox { jobs: Mutex::default(), waker: poller.waker() });
+            let queue = Arc::new(JobQueue { jobs: Mutex::default(), waker: poller.waker() });
             let worker = Worker {
                 poller,
-                mailbox: mailbox.clone(),
+                queue: queue.clone(),
                 sockets: HashMap::default(),
                 news: Vec::new(),
                 ready: all.ready.clone(),
                 event_loop: event_loop.clone(),
             };
             thread::Builder::new().name(format!("io-{index}")).spawn(|| worker.run())?;
-            all.threads.push(mailbox);
+            all.threads.push(queue);
         }
         Ok(all)
     }
@@ -101,8 +108,19 @@ impl IoThreads {
     pub fn on_read(&mut self, busy_reads_per_second: u32, now: Instant) -> bool {
         const PERIODS_PER_SECOND: u32 = 1000 / PERIOD.as_millis() as u32;
         self.reads.count();
-        !self.threads.is_empty()
-            && self.reads.last_period(now) >= busy_reads_per_second / PERIODS_PER_SECOND
+        self.is_busy = !self.threads.is_empty()
+            && self.reads.last_period(now) >= busy_reads_per_second / PERIODS_PER_SECOND;
+        self.is_busy
+    }
+
+    /// Rings a client's bell. Waking its process costs more than serving it, so a busy event loop
+    /// leaves that to a thread.
+    #[inline]
+    pub fn ring(&mut self, bell: &Arc<Bell>, token: Token) {
+        match self.is_busy {
+            true => self.bells[token.0 % self.threads.len()].push(bell.clone()),
+            false => bell.ring(),
+        }
     }
 
     /// Gives a socket to one of the threads. The event loop's poller must no longer watch it.
@@ -119,8 +137,13 @@ impl IoThreads {
     }
 
     /// Has the threads do what this round has given them.
-    pub fn flush(&self) {
-        let has_jobs = |thread: &&Arc<Mailbox>| !lock(&thread.jobs).is_empty();
+    pub fn flush(&mut self) {
+        for (thread, bells) in self.threads.iter().zip(&mut self.bells) {
+            if !bells.is_empty() {
+                lock(&thread.jobs).push(Job::Ring(bells.split_off(0)));
+            }
+        }
+        let has_jobs = |thread: &&Arc<JobQueue>| !lock(&thread.jobs).is_empty();
         self.threads.iter().filter(has_jobs).for_each(|thread| thread.waker.wake());
     }
 }
@@ -217,7 +240,7 @@ impl Buffers {
 /// One I/O thread.
 struct Worker {
     poller: Poller,
-    mailbox: Arc<Mailbox>,
+    queue: Arc<JobQueue>,
     sockets: HashMap<Token, Arc<Shared>>,
     /// What this round has for the event loop.
     news: Vec<Readiness>,
@@ -237,11 +260,12 @@ impl Worker {
                 self.on_ready(event);
             }
             self.report();
-            std::mem::swap(&mut jobs, &mut lock(&self.mailbox.jobs));
+            std::mem::swap(&mut jobs, &mut lock(&self.queue.jobs));
             for job in jobs.drain(..) {
                 match job {
                     Job::Adopt(shared) => self.adopt(shared),
                     Job::Write(token) => self.write(token),
+                    Job::Ring(bells) => bells.iter().for_each(|bell| bell.ring()),
                     Job::Close(token) => self.close(token),
                     Job::Stop => return,
                 }

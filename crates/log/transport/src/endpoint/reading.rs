@@ -192,6 +192,9 @@ impl Endpoint {
         // A short read has emptied the socket, and the next bytes will raise a new event. That
         // saves the read which would only say so.
         connection.readable = count == wire.len() || (count > 0 && connection.ending);
+        if let Some(local) = &mut connection.stream.local {
+            local.socket_has_news = connection.readable;
+        }
         Ok(count)
     }
 

@@ -108,7 +108,8 @@ impl Endpoint {
         Buffers { wire, plain }: &mut Buffers,
         handler: &mut impl Handler,
     ) -> Result<(), Hangup> {
-        let Waiting { key, since, .. } = waiting;
+        let Waiting { key, conn, since } = waiting;
+        self.prepare_mailbox(key, conn);
         let count = self.read_socket(key, &mut wire[..READ_BYTES])?;
         self.coalescing.on_read();
         self.delegate_if_busy(key)?;

@@ -77,8 +77,8 @@ impl Endpoint {
 
     /// Waiting callers take at most half of the file descriptors that connections leave unused.
     fn most_callers(&self) -> usize {
-        let used = self.connections.len() - self.strangers.len();
-        (self.limits.connections.saturating_sub(used) / 2).clamp(1, MOST_CALLERS)
+        (self.limits.connections.saturating_sub(self.descriptors_in_use()) / 2)
+            .clamp(1, MOST_CALLERS)
     }
 
     fn drop_from_longest_line(&mut self) {

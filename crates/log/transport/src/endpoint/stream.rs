@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use super::hangup::Hangup;
 use super::io_threads::Delegated;
+use super::mailboxes::Local;
 use super::outbox::Outbox;
 use super::socket::Socket;
 use crate::local::Verdict;
@@ -21,6 +22,8 @@ pub struct Stream {
     pub socket: Arc<Socket>,
     /// If it is set, all reads and writes go through it.
     pub delegated: Option<Delegated>,
+    /// Otherwise, those of a local socket go through this.
+    pub local: Option<Local>,
     tls: Option<Box<rustls::Connection>>,
     peer: Option<Box<Peer>>,
     /// What a local client has signed.
@@ -35,6 +38,7 @@ impl Stream {
     pub fn new(socket: Socket) -> Stream {
         let socket = Arc::new(socket);
         Stream {
+            local: socket.is_local().then(Local::default),
             socket,
             delegated: None,
             tls: None,
@@ -136,9 +140,10 @@ impl Stream {
 
     /// Reads the socket once. Zero means nothing for now; the end of the stream is an error.
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let outcome = match &mut self.delegated {
-            Some(delegated) => delegated.read(buffer),
-            None => (&*self.socket).read(buffer),
+        let outcome = match (&mut self.delegated, &mut self.local) {
+            (Some(delegated), _) => delegated.read(buffer),
+            (None, Some(local)) => local.read(&self.socket, buffer),
+            (None, None) => (&*self.socket).read(buffer),
         };
         match unless_blocked(outcome)? {
             Some(0) => Err(ErrorKind::UnexpectedEof.into()),
@@ -177,9 +182,10 @@ impl Stream {
         total: &mut u64,
     ) -> io::Result<bool> {
         let mut left = most_bytes.min(outbox.len());
-        let socket: &mut dyn Write = match &mut self.delegated {
-            Some(delegated) => delegated,
-            None => &mut &*self.socket,
+        let socket: &mut dyn Write = match (&mut self.delegated, &mut self.local) {
+            (Some(delegated), _) => delegated,
+            (None, Some(local)) => &mut local.writer(&self.socket),
+            (None, None) => &mut &*self.socket,
         };
         let Some(tls) = &mut self.tls else {
             if left == 0 {

@@ -6,6 +6,7 @@ use mio::Token;
 
 use super::Endpoint;
 use super::connection::{Key, Party};
+use super::mailboxes::Local;
 use super::stream::Stream;
 
 /// A server's busy link keeps a buffer of this size between rounds. No other connection keeps any.
@@ -53,7 +54,10 @@ impl Endpoint {
             let (most, sent) = (connection.outbox.len() - deferred, &mut self.traffic.bytes_out);
             let sent_before = *sent;
             connection.blocked = connection.stream.write(&mut connection.outbox, most, sent)?;
-            let Stream { socket, delegated, .. } = &connection.stream;
+            let Stream { socket, delegated, local, .. } = &mut connection.stream;
+            if let Some(bell) = local.as_mut().and_then(Local::take_ring) {
+                self.io_threads.ring(bell, Token(key));
+            }
             if connection.blocked && socket.is_local() && delegated.is_none() {
                 self.poller.watch_writes_too(socket, Token(key))?;
             }

@@ -4,6 +4,7 @@ mod clients;
 mod harness;
 mod io_threads;
 mod links;
+mod mailboxes;
 mod memory;
 mod rights;
 mod siblings;

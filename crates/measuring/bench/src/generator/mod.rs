@@ -21,7 +21,7 @@ use crate::schedule::Disturbance;
 use crate::tally::Tally;
 use crate::workload::Workload;
 
-/// A session has a socket to its batcher and may have one to its unbatcher.
+/// A session has a socket to its batcher, and may have one to its unbatcher or a sidecar's bell.
 const FILES_PER_CONNECTION: u64 = 2;
 
 /// A generator, or a share of one.

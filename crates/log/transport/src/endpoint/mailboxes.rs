@@ -1,0 +1,241 @@
+//! A sidecar's side of its clients' [mailboxes](crate::mailbox): offering them, and polling them.
+//!
+//! Polling costs no latency, since it is done only while the endpoint [sleeps through](super::coalescing)
+//! its sockets' news anyway. A client that has posted then waits for its tenant's turn like any other.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashSet;
+use gridlog_protocol::ConnId;
+
+use super::Endpoint;
+use super::coalescing::SHORTEST_GAP;
+use super::connection::{Key, Party};
+use super::socket::Socket;
+use crate::mailbox::{Bell, Bypass, Mailbox, Offer};
+
+/// Polling an empty mailbox for this long costs about as much as one read of a socket.
+const IDLE: Duration = Duration::from_millis(100);
+/// A client has accepted an offer before it sends anything in answer to the reply. Only pings come sooner.
+const READS_TO_ACCEPT: u8 = 8;
+
+/// What a local connection has besides its socket.
+#[derive(Default)]
+pub struct Local {
+    bypass: Bypass,
+    stage: Stage,
+    /// The socket may have bytes, or its end. A connection may be readable for its mailbox alone.
+    pub socket_has_news: bool,
+    /// Answers have been posted since the bell last rang.
+    owes_ring: bool,
+}
+
+#[derive(Default)]
+enum Stage {
+    /// It holds no descriptor besides its socket.
+    #[default]
+    Plain,
+    Offered {
+        offer: Box<Offer>,
+        is_sent: bool,
+        reads_left: u8,
+    },
+    Ringing(Arc<Bell>),
+}
+
+impl Local {
+    /// A socket with mailboxes is never given to an I/O thread.
+    pub fn has_mailboxes(&self) -> bool {
+        self.bypass.incoming().is_some() || matches!(self.stage, Stage::Offered { .. })
+    }
+
+    pub fn read(&mut self, mut socket: &Socket, out: &mut [u8]) -> io::Result<usize> {
+        self.bypass.read(out, |rest| match self.socket_has_news {
+            true => socket.read(rest),
+            false => Err(ErrorKind::WouldBlock.into()),
+        })
+    }
+
+    pub fn writer<'a>(&'a mut self, socket: &'a Socket) -> Writer<'a> {
+        Writer { local: self, socket }
+    }
+
+    /// The bell, if it is to be rung.
+    #[inline]
+    pub fn take_ring(&mut self) -> Option<&Arc<Bell>> {
+        match (std::mem::take(&mut self.owes_ring), &self.stage) {
+            (true, Stage::Ringing(bell)) => Some(bell),
+            _ => None,
+        }
+    }
+
+    fn descriptors(&self) -> usize {
+        match self.stage {
+            Stage::Plain => 0,
+            Stage::Offered { .. } => 2,
+            Stage::Ringing(_) => 1,
+        }
+    }
+
+    fn follow_offer(&mut self) {
+        self.stage = match std::mem::take(&mut self.stage) {
+            Stage::Offered { offer, .. } if offer.is_accepted() => {
+                Stage::Ringing(Arc::new(offer.conclude(&mut self.bypass)))
+            }
+            Stage::Offered { reads_left: 0, .. } => Stage::Plain,
+            Stage::Offered { offer, is_sent, reads_left } => {
+                Stage::Offered { offer, is_sent, reads_left: reads_left - 1 }
+            }
+            other => other,
+        };
+    }
+
+    /// Its answers go by socket from now on.
+    fn release_descriptors(&mut self) {
+        self.bypass.stop_posting();
+        self.stage = Stage::Plain;
+    }
+}
+
+pub struct Writer<'a> {
+    local: &'a mut Local,
+    socket: &'a Socket,
+}
+
+impl Write for Writer<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Local { bypass, stage, owes_ring, .. } = self.local;
+        let written = bypass.write(bytes, |bytes| {
+            // If the descriptors cannot be sent, as when too many are on their way, the offer lapses.
+            if let Stage::Offered { offer, is_sent, .. } = stage
+                && !std::mem::replace(is_sent, true)
+                && let Ok(count) = offer.send(self.socket, bytes)
+            {
+                return Ok(count);
+            }
+            self.socket.write(bytes)
+        })?;
+        *owes_ring |= written.needs_bell;
+        Ok(written.bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// What an endpoint knows of all its mailboxes.
+#[derive(Default)]
+pub struct Mailboxes {
+    /// Those that are open. A client that has gone stays here until it is found idle.
+    polled: Vec<Polled>,
+    polled_at: Option<Instant>,
+    /// Whether the endpoint is busy enough to poll.
+    is_polling: bool,
+    /// The connections that hold descriptors besides their sockets, and how many that makes.
+    holders: HashSet<Key>,
+    descriptors: usize,
+}
+
+struct Polled {
+    mailbox: Mailbox,
+    key: Key,
+    conn: ConnId,
+    used: Instant,
+}
+
+impl Mailboxes {
+    /// Whether some client may post without waking the endpoint.
+    pub fn any_is_open(&self) -> bool {
+        !self.polled.is_empty()
+    }
+
+    pub fn descriptors(&self) -> usize {
+        self.descriptors
+    }
+
+    /// Makes a change that may alter which descriptors a connection holds.
+    fn change(&mut self, key: Key, local: &mut Local, change: impl FnOnce(&mut Local)) {
+        self.descriptors -= local.descriptors();
+        change(local);
+        self.descriptors += local.descriptors();
+        match local.descriptors() {
+            0 => self.holders.remove(&key),
+            _ => self.holders.insert(key),
+        };
+    }
+
+    pub fn release_descriptors(&mut self, key: Key, local: &mut Local) {
+        self.change(key, local, Local::release_descriptors);
+    }
+}
+
+impl Endpoint {
+    /// Makes an offer to a local client that is about to get its reply, if descriptors are to spare.
+    pub(super) fn offer_mailboxes(&mut self, key: Key) {
+        let has_room = self.descriptors_in_use() + 2 < self.limits.connections;
+        if let Some(local) = self.connections[key].stream.local.as_mut().filter(|_| has_room)
+            && let Ok(offer) = Offer::new(key).map(Box::new)
+        {
+            let stage = Stage::Offered { offer, is_sent: false, reads_left: READS_TO_ACCEPT };
+            self.mailboxes.change(key, local, |local| local.stage = stage);
+        }
+    }
+
+    /// Frees a descriptor or two that no connection needs. Says whether there was any.
+    pub(super) fn release_a_bell(&mut self) -> bool {
+        let Some(&key) = self.mailboxes.holders.iter().next() else { return false };
+        let local = self.connections[key].stream.local.as_mut().expect("only those hold any");
+        self.mailboxes.release_descriptors(key, local);
+        true
+    }
+
+    /// Comes before each read of a client, which then leaves its mailbox open if the endpoint polls.
+    #[inline]
+    pub(super) fn prepare_mailbox(&mut self, key: Key, conn: ConnId) {
+        let Some(local) = &mut self.connections[key].stream.local else { return };
+        if let Stage::Offered { .. } = local.stage {
+            self.mailboxes.change(key, local, Local::follow_offer);
+        }
+        if self.mailboxes.is_polling
+            && !local.bypass.is_open()
+            && let Some(mailbox) = local.bypass.incoming().cloned()
+        {
+            local.bypass.open();
+            self.mailboxes.polled.push(Polled { mailbox, key, conn, used: self.now });
+        }
+    }
+
+    /// Finds the clients that have posted. It closes the mailboxes that are idle, or all if the endpoint
+    /// `is_busy` no more.
+    pub(super) fn poll_mailboxes(&mut self, is_busy: bool) {
+        let now = self.now;
+        self.mailboxes.is_polling = is_busy;
+        // Rounds follow each other at once while there is a backlog.
+        if is_busy && self.mailboxes.polled_at.is_some_and(|at| now < at + SHORTEST_GAP / 2) {
+            return;
+        }
+        self.mailboxes.polled_at = Some(now);
+        let idle_since = now.checked_sub(IDLE).unwrap_or(now);
+        let mut polled = std::mem::take(&mut self.mailboxes.polled);
+        polled.retain_mut(|Polled { mailbox, key, conn, used }| {
+            let stays_open = is_busy && *used >= idle_since;
+            if stays_open && mailbox.is_empty() {
+                return true;
+            }
+            let connection = self.connections.get_mut(*key);
+            let Some(connection) = connection.filter(|it| it.party == Party::Client(*conn)) else {
+                return false;
+            };
+            let local = connection.stream.local.as_mut().expect("it has a mailbox");
+            if (stays_open || local.bypass.close()) && !connection.readable {
+                (connection.readable, *used) = (true, now);
+                self.schedule(*key);
+            }
+            stays_open
+        });
+        self.mailboxes.polled = polled;
+    }
+}
