@@ -67,6 +67,7 @@ impl Layout {
     }
 
     /// The hosts of `gridlog up --zones` or `--servers`. Zone `z1` has 127.0.1.1, 127.0.1.2 and so on.
+    /// Each sidecar has a host of its own, from 127.255.0.1.
     pub(crate) fn loopback_hosts(&self) -> Option<Vec<Host>> {
         let (zones, count) = match self.servers {
             Some(servers) => (u8::try_from(servers).unwrap_or(u8::MAX), 1),
@@ -78,7 +79,13 @@ impl Layout {
             zone: format!("z{zone}"),
             roles: Default::default(),
         };
-        Some((1..=zones).flat_map(|zone| (0..count).map(move |index| host(zone, index))).collect())
+        let frontends_host = |index: u16| Host {
+            name: format!("127.{}.0.{}", 255 - index / 250 % 250, index % 250 + 1),
+            zone: format!("z{}", index % u16::from(zones) + 1),
+            roles: [Role::Sidecar].into(),
+        };
+        let servers = (1..=zones).flat_map(|zone| (0..count).map(move |index| host(zone, index)));
+        Some(servers.chain((0..self.sidecars.unwrap_or(0)).map(frontends_host)).collect())
     }
 }
 

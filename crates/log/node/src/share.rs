@@ -34,7 +34,8 @@ impl Share {
         let cores = crate::pinning::core_count();
         let parts = if here.len() == 1 { 1 } else { 2 * replicas };
         let is_sidecar = |member: &Member| member.roles.contains(&Role::Sidecar);
-        let sidecars = here.iter().filter(|member| is_sidecar(member)).count().max(1);
+        let sidecars =
+            on_same_machine(me, membership).filter(|(_, it)| is_sidecar(it)).count().max(1);
         let io_threads = if is_sidecar(&membership.nodes[&me]) { cores / 3 / sidecars } else { 0 };
         let sharers = on_same_machine(me, membership).filter(|(_, it)| it.shard.is_some()).count();
         // A blank node reports the limit that it would have as a replica, so that the healer can judge

@@ -33,7 +33,7 @@ const READY_REPORT: Duration = Duration::from_secs(5);
 /// begins `ready` once requests succeed, and stays until SIGINT or SIGTERM. Each node keeps its
 /// data in DIR/NAME and its log in DIR/NAME.log.
 #[derive(clap::Args)]
-#[command(mut_arg("servers", |arg| arg.group("zoned").conflicts_with("sidecars")))]
+#[command(mut_arg("servers", |arg| arg.group("zoned")))]
 pub struct Args {
     /// The cluster's folder
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DIR)]
@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long)]
     restart: bool,
     /// Lay the cluster out as `init` would over so many zones, each host on a loopback address of its own
-    #[arg(long, value_name = "N", conflicts_with_all = ["plain", "sidecars"], group = "zoned", value_parser = clap::value_parser!(u8).range(3..=9))]
+    #[arg(long, value_name = "N", conflicts_with = "plain", group = "zoned", value_parser = clap::value_parser!(u8).range(3..=9))]
     zones: Option<u8>,
     /// Spare hosts in each zone, on which the cluster replaces dead acceptors and replicas [default: 1, or 0 with --servers]
     #[arg(long, value_name = "N", requires = "zoned", value_parser = clap::value_parser!(u16).range(..=16))]
