@@ -11,6 +11,7 @@ mod client;
 mod cluster;
 pub mod core;
 mod feed;
+mod news;
 mod pipeline;
 mod read_ahead;
 mod reader;

@@ -12,11 +12,14 @@ use std::time::{Duration, Instant};
 use futures_util::future::BoxFuture;
 use gridlog_machine::cache::{fetch, fetch_span};
 use gridlog_protocol::{Participants, PartitionId, Route, Time};
+use gridlog_transport::mailbox::{Hint, Mailbox};
+use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::runtime::Handle;
 use tokio::time::Sleep;
 
 use crate::core::{Layer, Link, LinkId, OnDone, Session};
+use crate::news::News;
 use crate::stream::Stream;
 use crate::{Call, Cluster, ClusterWith, Failure, Full, Options, Routes, Token};
 
@@ -55,7 +58,11 @@ thread_local! {
 pub struct Pipeline {
     session: Session,
     cluster: Cluster,
-    sockets: Vec<(LinkId, Socket)>,
+    sockets: SmallVec<[(LinkId, Socket); 1]>,
+    news: News,
+    /// The mailboxes of its latest connection to a sidecar.
+    requests_hint: Option<Hint>,
+    answers_hint: Option<Hint>,
     timer: Pin<Box<Sleep>>,
     timer_set_for: Time,
 }
@@ -72,7 +79,10 @@ impl Pipeline {
             session: Session::new(cluster.directory().clone(), options, rand::random())
                 .acting_for(cluster.acting_for),
             cluster: cluster.clone().with_routes(()),
-            sockets: Vec::new(),
+            sockets: SmallVec::new(),
+            news: News::new(),
+            requests_hint: None,
+            answers_hint: None,
             timer: Box::pin(tokio::time::sleep(LONGEST_SLEEP)),
             timer_set_for: Time::NEVER,
         }
@@ -185,7 +195,12 @@ impl Pipeline {
         cx: &mut Context<'_>,
         mut on_done: impl FnMut(Token, Result<&[u8], Failure>),
     ) -> Poll<()> {
-        self.prefetch();
+        let mut has_news = self.news.take(cx);
+        if has_news {
+            self.answers_hint.inspect(|it| it.prefetch());
+            fetch(&*self.timer);
+            self.prefetch_own();
+        }
         let (was_full, mut progress) = (!layer.has_room(&self.session), Poll::Pending);
         let mut on_done = |token, outcome: Result<&[u8], Failure>| {
             progress = Poll::Ready(());
@@ -194,16 +209,18 @@ impl Pipeline {
         loop {
             // Reading comes first, so that time which this task lost is not blamed on a node.
             let now = now();
-            self.read(now, cx, &mut on_done);
+            if has_news {
+                self.read(now, &mut on_done);
+            }
             let next_step = layer.poll(&mut self.session, now, &mut on_done);
             let wake = self.session.poll(now, &mut on_done).min(next_step);
-            let is_settled = self.write(cx)
-                && !self.session.has_more_to_send()
-                && !layer.has_work(&self.session);
-            if is_settled && self.poll_timer(now, wake, cx).is_pending() {
+            let is_settled =
+                self.write() && !self.session.has_more_to_send() && !layer.has_work(&self.session);
+            if is_settled && self.poll_timer(now, wake, has_news).is_pending() {
                 let has_opened = was_full && layer.has_room(&self.session);
                 return if has_opened { Poll::Ready(()) } else { progress };
             }
+            has_news = true;
         }
     }
 
@@ -211,29 +228,42 @@ impl Pipeline {
     /// will use next.
     #[inline]
     pub fn prefetch(&self) {
-        self.session.prefetch();
-        fetch(&*self.timer);
+        self.requests_hint.inspect(|it| it.prefetch());
+        self.news.prefetch();
+        self.prefetch_own();
+    }
+
+    #[inline]
+    fn prefetch_own(&self) {
         for (_, socket) in &self.sockets {
             if let Socket::Open(stream) = socket {
                 fetch_span(std::ptr::from_ref(&**stream).cast::<u8>(), size_of_val(&**stream));
             }
         }
+        self.session.prefetch();
     }
 
-    fn read(&mut self, now: Time, cx: &mut Context<'_>, on_done: &mut impl OnDone) {
+    fn read(&mut self, now: Time, on_done: &mut impl OnDone) {
+        let cx = &mut self.news.context();
         let mut buffer = READ_BUFFER.take().unwrap_or_else(|| vec![0; READ_BYTES].into());
         for (id, socket) in &mut self.sockets {
             let on_bytes = |bytes: &[u8]| self.session.on_bytes(now, *id, bytes, &mut *on_done);
             if let Poll::Ready(Err(error)) = socket.poll_receive(cx, &mut buffer, on_bytes) {
                 self.session.on_closed(*id, error);
             }
+            if let Socket::Open(stream) = socket
+                && let Some(bypass) = stream.bypass()
+            {
+                self.requests_hint = bypass.outgoing().map(Mailbox::hint);
+                self.answers_hint = bypass.incoming().map(Mailbox::hint);
+            }
         }
         READ_BUFFER.set(Some(buffer));
     }
 
     /// Makes the sockets match the links, and sends. Returns false if a socket came or went.
-    fn write(&mut self, cx: &mut Context<'_>) -> bool {
-        let session = &mut self.session;
+    fn write(&mut self) -> bool {
+        let (session, cx) = (&mut self.session, &mut self.news.context());
         self.sockets.retain(|(id, _)| session.links().any(|link| link.id() == *id));
         let (mut is_settled, mut failures) = (true, Vec::new());
         for link in session.links() {
@@ -260,14 +290,17 @@ impl Pipeline {
 
     /// Resetting the timer for every request would cost more than an early wake. So it is put back
     /// only when it is about to go off for nothing.
-    fn poll_timer(&mut self, now: Time, wake: Time, cx: &mut Context<'_>) -> Poll<()> {
+    fn poll_timer(&mut self, now: Time, wake: Time, has_news: bool) -> Poll<()> {
         let wake = wake.min(now + LONGEST_SLEEP);
         let is_futile = self.timer_set_for < now + SOON && wake > now + SOON;
         if wake < self.timer_set_for || is_futile {
             self.timer_set_for = wake;
             self.timer.as_mut().reset(instant_of(wake));
+        } else if !has_news {
+            // It was polled when it was set. If it goes off, that is news.
+            return Poll::Pending;
         }
-        ready!(self.timer.as_mut().poll(cx));
+        ready!(self.timer.as_mut().poll(&mut self.news.context()));
         self.timer_set_for = Time::NEVER;
         Poll::Ready(())
     }

@@ -6,9 +6,12 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
+use gridlog_transport::mailbox::Bypass;
 use gridlog_transport::tls::{Peer, Tls};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Interval, MissedTickBehavior, interval};
+
+use crate::stream::Stream;
 
 /// How often a caller's certificate is compared with the clock.
 const EXPIRY_CHECK_PERIOD: Duration = Duration::from_secs(1);
@@ -53,6 +56,12 @@ impl<S: Unpin> Revocable<S> {
             return Err(io::Error::other("this client's certificate has other volumes now"));
         }
         Ok(Pin::new(&mut self.stream))
+    }
+}
+
+impl<S: Stream> Stream for Revocable<S> {
+    fn bypass(&self) -> Option<&Bypass> {
+        self.stream.bypass()
     }
 }
 

@@ -117,6 +117,12 @@ impl LocalStream {
     }
 }
 
+impl Stream for LocalStream {
+    fn bypass(&self) -> Option<&Bypass> {
+        Some(&self.bypass)
+    }
+}
+
 impl AsyncRead for LocalStream {
     fn poll_read(
         mut self: Pin<&mut Self>,

@@ -27,11 +27,12 @@ impl Endpoint {
     #[inline]
     pub fn answer(&mut self, conn: ConnId, responses: &[u8]) {
         let Some(&key) = self.clients.get(&conn) else { return };
-        let Connection { outbox, client, .. } = &mut self.connections[key];
+        let Connection { outbox, client, stream, .. } = &mut self.connections[key];
         if outbox.len() >= self.limits.client_queue_bytes {
             return self.close(key, Hangup::Hoarding);
         }
         if outbox.is_empty() {
+            stream.local.iter().for_each(Local::prefetch_outgoing);
             let clients = if self.beat.is_some() { 0 } else { self.clients.len() };
             self.corking.on_first(key, &mut client.cork, clients, self.now);
             let expected_bytes = if client.cork.is_held { USUAL_CORKED_BYTES } else { 0 };

@@ -38,6 +38,11 @@ impl Coalescing {
         self.reads.last_period(now) >= BUSY_READS && clients >= MANY_CLIENTS
     }
 
+    /// The [`pause`](Self::pause) of a thread that is only just busy.
+    pub fn shortest_pause(began: Instant, now: Instant) -> Duration {
+        (began + SHORTEST_GAP).saturating_duration_since(now + TIMER_SLACK)
+    }
+
     /// How long to sleep after the round that `began` then, before looking for more work.
     pub fn pause(&mut self, clients: usize, began: Instant, now: Instant) -> Duration {
         if !self.is_on(clients, now) {

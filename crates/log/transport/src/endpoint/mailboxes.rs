@@ -1,6 +1,6 @@
 //! A sidecar's side of its clients' [mailboxes](crate::mailbox): offering them, and polling them.
 //!
-//! Polling costs no latency, since it is done only while the endpoint [sleeps through](super::coalescing)
+//! Polling adds little latency, since it begins only once the endpoint [sleeps through](super::coalescing)
 //! its sockets' news anyway. A client that has posted then waits for its tenant's turn like any other.
 
 use std::io::{self, ErrorKind, Read, Write};
@@ -56,6 +56,12 @@ impl Local {
             true => socket.read(rest),
             false => Err(ErrorKind::WouldBlock.into()),
         })
+    }
+
+    /// Answers will be posted at the end of the round.
+    #[inline]
+    pub fn prefetch_outgoing(&self) {
+        self.bypass.outgoing().inspect(|it| it.hint().prefetch());
     }
 
     pub fn writer<'a>(&'a mut self, socket: &'a Socket) -> Writer<'a> {
@@ -132,8 +138,9 @@ pub struct Mailboxes {
     /// Those that are open. A client that has gone stays here until it is found idle.
     polled: Vec<Polled>,
     polled_at: Option<Instant>,
-    /// Whether the endpoint is busy enough to poll.
-    is_polling: bool,
+    /// The endpoint polls for a while after it was last busy. A stall makes it seem idle, just when
+    /// it can least afford its sockets.
+    polls_until: Option<Instant>,
     /// The connections that hold descriptors besides their sockets, and how many that makes.
     holders: HashSet<Key>,
     descriptors: usize,
@@ -199,7 +206,7 @@ impl Endpoint {
         if let Stage::Offered { .. } = local.stage {
             self.mailboxes.change(key, local, Local::follow_offer);
         }
-        if self.mailboxes.is_polling
+        if self.mailboxes.polls_until.is_some()
             && !local.bypass.is_open()
             && let Some(mailbox) = local.bypass.incoming().cloned()
         {
@@ -208,11 +215,14 @@ impl Endpoint {
         }
     }
 
-    /// Finds the clients that have posted. It closes the mailboxes that are idle, or all if the endpoint
-    /// `is_busy` no more.
-    pub(super) fn poll_mailboxes(&mut self, is_busy: bool) {
+    /// Finds the clients that have posted. It closes the mailboxes that are idle, or all if the endpoint is.
+    pub(super) fn poll_mailboxes(&mut self) {
         let now = self.now;
-        self.mailboxes.is_polling = is_busy;
+        if self.coalescing.is_on(self.clients.len(), now) {
+            self.mailboxes.polls_until = Some(now + IDLE);
+        }
+        self.mailboxes.polls_until.take_if(|until| *until <= now);
+        let is_busy = self.mailboxes.polls_until.is_some();
         // Rounds follow each other at once while there is a backlog.
         if is_busy && self.mailboxes.polled_at.is_some_and(|at| now < at + SHORTEST_GAP / 2) {
             return;
@@ -225,6 +235,7 @@ impl Endpoint {
             if stays_open && mailbox.is_empty() {
                 return true;
             }
+            mailbox.hint().prefetch();
             let connection = self.connections.get_mut(*key);
             let Some(connection) = connection.filter(|it| it.party == Party::Client(*conn)) else {
                 return false;

@@ -22,7 +22,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 pub use self::offer::{Accepted, Bell, Offer, accept, receive_with_offer};
-pub use self::page::Mailbox;
+pub use self::page::{Hint, Mailbox};
 
 /// One end of a local connection. Every read and write of its socket must go through this, from the first.
 #[derive(Default)]

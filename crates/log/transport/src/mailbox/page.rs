@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 
+use gridlog_machine::cache::{LINE_BYTES, fetch_span};
 use rustix::fs::{SealFlags, fcntl_get_seals, fstat};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
 pub const PAGE_BYTES: usize = 8 << 10;
-const LINE_BYTES: usize = 64;
 /// Each mailbox is its state, followed by its bytes.
 const STATE_BYTES: usize = size_of::<u64>();
 const REQUESTS_BYTES: usize = 1 << 10;
@@ -100,6 +100,18 @@ pub struct Mailbox {
 // SAFETY: it points to atomics in a page that it keeps alive.
 unsafe impl Send for Mailbox {}
 
+/// Where a mailbox is, or was. It can be kept where the mailbox itself would be a cache miss away.
+#[derive(Clone, Copy)]
+pub struct Hint(usize);
+
+impl Hint {
+    /// Asks for the memory of a usual request or answer, which the other side's core last wrote.
+    #[inline]
+    pub fn prefetch(self) {
+        fetch_span(ptr::without_provenance::<u8>(self.0), 3 * LINE_BYTES);
+    }
+}
+
 impl Mailbox {
     #[inline]
     #[allow(unsafe_code)]
@@ -112,10 +124,9 @@ impl Mailbox {
         }
     }
 
-    /// For prefetching.
     #[inline]
-    pub fn address(&self) -> *const u8 {
-        self.state.as_ptr().cast()
+    pub fn hint(&self) -> Hint {
+        Hint(self.state.addr().get())
     }
 
     /// Adds all of `new`, if the mailbox is open and has room, and the reader has had all the bytes

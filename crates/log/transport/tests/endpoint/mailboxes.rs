@@ -230,7 +230,7 @@ fn a_request_is_served_though_its_sidecar_goes_quiet_or_its_client_leaves() {
 
     // The sidecar next looks when it is no longer busy, and nothing but the mailbox can wake it.
     let count = say(&mut staying, &mut node, &mut crowd);
-    std::thread::sleep(Duration::from_millis(30));
+    std::thread::sleep(Duration::from_millis(150));
     eventually(|| {
         node.endpoint.wait(Some(Instant::now() + Duration::from_secs(40))).unwrap();
         node.endpoint.receive(&mut node.heard);
