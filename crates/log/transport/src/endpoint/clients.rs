@@ -11,6 +11,7 @@ use mio::Token;
 use super::connection::{Connection, Key, Party};
 use super::hangup::Hangup;
 use super::mailboxes::Local;
+use super::serving::ROUND_SOCKETS;
 use super::{Endpoint, Notice, socket};
 use crate::frame::HEADER_BYTES;
 use crate::handshake::Rejection;
@@ -87,7 +88,9 @@ impl Endpoint {
     /// Follows each read of a client's socket, and hands that to an I/O thread if the event loop is busy.
     #[inline]
     pub(super) fn delegate_if_busy(&mut self, key: Key) -> Result<(), Hangup> {
-        let is_busy = self.io_threads.on_read(self.limits.busy_reads_per_second, self.now);
+        let is_behind = self.tenants.waiting.len() > ROUND_SOCKETS;
+        let is_busy =
+            self.io_threads.on_read(self.limits.busy_reads_per_second, is_behind, self.now);
         let Connection { stream, blocked, .. } = &mut self.connections[key];
         // A thread would report bytes that are waiting, but not the room that a full socket awaits.
         let has_mailboxes = stream.local.as_ref().is_some_and(Local::has_mailboxes);

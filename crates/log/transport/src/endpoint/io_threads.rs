@@ -7,7 +7,7 @@
 //! backpressure work as before. Anything large is read or written by the event loop itself.
 //!
 //! The two hand-overs make a request cost about a fifth more. So the event loop keeps its sockets
-//! until it reads more packets than one core is sure to manage.
+//! until it reads more packets than one core is sure to manage, or falls behind with them.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -104,12 +104,13 @@ impl IoThreads {
     }
 
     /// Counts a read of a client's socket, and says whether the threads should take that socket.
+    /// An event loop that `is_behind` with its sockets may be too slow ever to reach that rate.
     #[inline]
-    pub fn on_read(&mut self, busy_reads_per_second: u32, now: Instant) -> bool {
+    pub fn on_read(&mut self, busy_reads_per_second: u32, is_behind: bool, now: Instant) -> bool {
         const PERIODS_PER_SECOND: u32 = 1000 / PERIOD.as_millis() as u32;
         self.reads.count();
-        self.is_busy = !self.threads.is_empty()
-            && self.reads.last_period(now) >= busy_reads_per_second / PERIODS_PER_SECOND;
+        let is_fast = self.reads.last_period(now) >= busy_reads_per_second / PERIODS_PER_SECOND;
+        self.is_busy = !self.threads.is_empty() && (is_fast || is_behind);
         self.is_busy
     }
 

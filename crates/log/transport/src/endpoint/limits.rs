@@ -45,7 +45,7 @@ pub struct Limits {
     pub client_rest_factor: usize,
     /// Threads that read and write clients' sockets for the endpoint's own.
     pub io_threads: usize,
-    /// The event loop hands sockets to those threads only while it reads clients this often.
+    /// The event loop hands sockets to those threads only while it reads clients this often, or is behind.
     pub busy_reads_per_second: u32,
 }
 

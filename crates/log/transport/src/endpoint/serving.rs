@@ -16,7 +16,7 @@ use super::tenants::Waiting;
 use super::{Endpoint, Handler};
 
 /// A round serves at most this many sockets, for all tenants together.
-const ROUND_SOCKETS: usize = 256;
+pub const ROUND_SOCKETS: usize = 256;
 const READ_BYTES: usize = 64 << 10;
 /// A connection with this many bytes of answers unread is not served until it has taken some.
 const UNREAD_ANSWER_BYTES: usize = 1 << 20;

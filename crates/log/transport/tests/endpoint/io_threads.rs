@@ -93,3 +93,15 @@ fn nothing_is_lost_when_a_socket_is_handed_over_in_the_middle_of_its_traffic() {
     assert!(node.heard.said.iter().map(|(_, word)| word).eq(&words));
     assert!(caller.received == answers);
 }
+
+#[test]
+fn an_event_loop_that_falls_behind_uses_its_threads_however_slowly_it_reads() {
+    let limits = Limits { io_threads: 1, busy_reads_per_second: u32::MAX, ..limits() };
+    let mut node = Node::with(1, limits, None);
+    let mut callers: Vec<_> = (0..300).map(|_| node.admit().0).collect();
+    assert_eq!(node.endpoint.delegated_count(), 0);
+    node.until(|node| {
+        callers.iter_mut().for_each(|caller| caller.say("x"));
+        node.endpoint.delegated_count() > 0
+    });
+}
