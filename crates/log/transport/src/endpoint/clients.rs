@@ -5,7 +5,7 @@
 
 use std::collections::BinaryHeap;
 
-use gridlog_protocol::{ConnId, Draft, Formats, Principal};
+use gridlog_protocol::{ConnId, Formats, LogFormat, Principal};
 use mio::Token;
 
 use super::connection::{Connection, Key, Party};
@@ -76,7 +76,7 @@ impl Endpoint {
             socket::limit_unsent_bytes(&self.connections[key].stream.socket);
         }
         // Release 0.3 knows of no offers.
-        if Draft::of(formats.newest).is_some() {
+        if formats.newest >= LogFormat::V6 {
             self.offer_mailboxes(key);
         }
         self.welcome(key, Party::Client(conn), formats);

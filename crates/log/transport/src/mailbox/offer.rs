@@ -25,6 +25,9 @@ use super::page::{COLOURS, PAGE_BYTES, Page};
 
 /// More than a bell can ever be rung.
 const RINGS: u64 = 1 << 62;
+/// The highest limit on open files that Linux gives unasked, and how many bells a process under it keeps.
+const USUAL_FILE_LIMIT: u64 = 4096;
+const FEW_BELLS: usize = 8;
 
 /// Wakes a client. It is an eventfd, and the client waits for the edge of its being *writable*.
 ///
@@ -128,9 +131,15 @@ pub fn accept(offered: Vec<OwnedFd>) -> io::Result<Accepted> {
     let [file, bell] = offered.try_into().map_err(|_| io::ErrorKind::InvalidInput)?;
     let page = Page::map(file.as_fd())?;
     fcntl_add_seals(&file, SealFlags::FUTURE_WRITE)?;
-    // The kernel gives out the lowest number that is free.
+    Ok(Accepted { page, bell: Some(bell).filter(can_spare) })
+}
+
+/// Whether this process can keep a bell. One that has not raised its limit may need nearly all of it.
+fn can_spare(bell: &OwnedFd) -> bool {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    Ok(Accepted { page, bell: Some(bell).filter(|it| (it.as_raw_fd() as u64) < limit / 2) })
+    // The kernel gives out the lowest number that is free.
+    (bell.as_raw_fd() as u64) < limit / 2
+        && (limit > USUAL_FILE_LIMIT || Page::count() <= FEW_BELLS)
 }
 
 impl Accepted {

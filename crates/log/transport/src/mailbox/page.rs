@@ -56,6 +56,11 @@ impl Page {
         Ok(Arc::new(Page(NonNull::new(start.cast()).expect("no mapping begins at zero"))))
     }
 
+    /// How many this process has.
+    pub fn count() -> usize {
+        PAGES.load(Relaxed)
+    }
+
     #[allow(unsafe_code)]
     pub fn colour(&self) -> &AtomicU8 {
         // SAFETY: the mapping lives as long as `self`.

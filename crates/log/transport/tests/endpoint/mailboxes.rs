@@ -59,8 +59,8 @@ impl LocalCaller {
     }
 
     fn accept(&mut self, node: &mut Node, offered: Vec<OwnedFd>) {
-        if let Ok(mut accepted) = mailbox::accept(offered) {
-            self.bell = accepted.bell.take();
+        self.bell = offered.last().map(|bell| bell.try_clone().unwrap());
+        if let Ok(accepted) = mailbox::accept(offered) {
             accepted.conclude(&mut self.bypass, true);
         }
         let before = node.heard.said.len();
