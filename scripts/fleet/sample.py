@@ -66,6 +66,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--config", type=Path, required=True, help="the cluster's file")
     parser.add_argument("--host", required=True, help="this machine's name in it")
+    parser.add_argument("--once", action="store_true", help="print one sample, and end")
     arguments = parser.parse_args()
     nodes = tomllib.loads(arguments.config.read_text())["node"]
     own = [node for node in nodes if node["address"].rpartition(":")[0] == arguments.host]
@@ -80,6 +81,8 @@ def main() -> None:
             "nodes": {node["name"]: metrics(node["http"]) for node in own},
         }
         print(json.dumps(sample, separators=(",", ":")), flush=True)
+        if arguments.once:
+            return
         time.sleep(PERIOD_SECONDS - time.time() % PERIOD_SECONDS)
 
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use strum::EnumCount;
 
 use crate::recovery::History;
+use crate::report::SERVICE_LIMIT_MS;
 use crate::traffic::{MILLISECOND, Nanos, Verb, Verdict, Wrong};
 
 /// The length of one step of the timeline.
@@ -72,6 +73,9 @@ pub struct Tick {
     /// Over the answers that came in this tick.
     pub total_latency_us: u64,
     pub max_latency_us: u64,
+    /// The answers that took over [`SERVICE_LIMIT_MS`].
+    #[serde(default)]
+    pub slow: u64,
 }
 
 /// Nanoseconds since the end of the warm-up.
@@ -228,6 +232,7 @@ impl Tally {
             let tick = &mut self.timeline[(ms / TICK_MS) as usize];
             *if verb.is_read() { &mut tick.reads } else { &mut tick.writes } += 1;
             tick.total_latency_us += latency_us;
+            tick.slow += u64::from(latency_us > SERVICE_LIMIT_MS * 1000);
             tick.max_latency_us = tick.max_latency_us.max(latency_us);
         }
     }
@@ -279,6 +284,7 @@ impl Tally {
             ours.writes += its.writes;
             ours.reads += its.reads;
             ours.refused += its.refused;
+            ours.slow += its.slow;
             ours.total_latency_us += its.total_latency_us;
             ours.max_latency_us = ours.max_latency_us.max(its.max_latency_us);
         }

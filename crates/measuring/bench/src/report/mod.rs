@@ -17,7 +17,7 @@ use crate::traffic::Verb;
 /// The most that the 99th percentile may be, for writes and for reads.
 pub const LATENCY_LIMIT_MS: f64 = 20.0;
 /// A request that takes longer than this counts as lost service.
-const SERVICE_LIMIT_MS: u64 = 100;
+pub(crate) const SERVICE_LIMIT_MS: u64 = 100;
 
 /// All that was measured. The rest of a [`Report`] follows from it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -89,6 +89,8 @@ fn lost_service_is_the_refused_and_the_slow_requests_over_the_rate_of_all_parts(
     let report = Report::of(failing.clone());
     assert_eq!(serde_json::to_value(&report).unwrap()["lost_service_s"], 0.5);
     assert!(report.to_string().contains("lost service 0.500 s"), "{report}");
+    let slow_by_tick = failing.raw.timeline.iter().map(|tick| tick.slow);
+    assert_eq!(Vec::from_iter(slow_by_tick.map(|slow| slow > 0))[4..8], [false, true, true, false]);
     assert_eq!(Report::of(Run::merge([failing, refusing(1, 0..0)]).unwrap()).lost_service_s, 0.25);
 }
 
