@@ -150,6 +150,8 @@ In 54 light cases of clients, the nearest was 3 of 10 s, in `blocked-follower-ig
 **The nearest bound of all** was the set-up of `slow-replicas-cannot-be-replaced DELAY_MS=2500`, where a new replica served after 37.2 s of 40. That is no chance: its first start waited for 14 syncs in a row.
 Two of those only raised the folder's format, a moment after two others had stored its membership. They are one step now, and the wait is 31.3 s. Three more name the state machine in the replica's folder, and could overlap with the two that keep the first membership.
 
+The next is `gateway-exits-late`, at 11.02 s of 11.5. That is two timers of the gateway, of 10 s and 1 s, so it fails only in a stall of half a second. It is unchanged.
+
 ## Two retired layouts
 
 - **The wire's `OpenSession`** is denied, and its number is reserved. No client of 0.2.0 or 0.3.0 sends it. Tests open provisional sessions instead, and the fault suite's own client confirms each, so its sessions have the same term as before.
