@@ -4,37 +4,31 @@ It retries nothing. At the first sign of trouble it leaves the rest to the batch
 """
 
 import time
-import types
 from collections import deque
-from collections.abc import Callable, Generator
+from collections.abc import Callable
 from queue import SimpleQueue
 from typing import Any
 
 from google.protobuf.message import Message
 
-from . import errors
+from . import _reads, errors
 from ._failover import Gateways
 from ._gateways import FIRST_PATIENCE, PASSING
-from ._leased import LeasedByProcess
 from ._operations import Operations
 from ._shared import SharedCall
 from ._waiting import CALLS_IN_FLIGHT
 
 Planned = tuple[Callable[..., Any], tuple[Any, ...], dict[str, Any]]
 
-# Each of these makes one read, and nothing else.
-READS = {Operations.stat, Operations.quota, Operations.list_page, Operations.scan_page}
+# The operations that make one read and nothing else, each with its method and its request.
+READS: dict[Callable[..., Any], tuple[str, Callable[..., Message]]] = {
+    Operations.stat: ("Stat", _reads.stat),
+    Operations.quota: ("QuotaGet", _reads.quota),
+    Operations.list_page: ("List", _reads.list_page),
+    Operations.scan_page: ("Scan", _reads.scan_page),
+}
 # Calls join the stream in groups of at least this many, so that the gateway works while others are built.
 GROUP = CALLS_IN_FLIGHT // 4
-
-
-@types.coroutine
-def _suspend(method: str, request: Message) -> Generator[tuple[str, Message], Any, Any]:
-    """Hands the request to whoever runs the operation, who sends the answer back in."""
-    return (yield method, request)
-
-
-SUSPENDING = Operations(_suspend, _suspend, LeasedByProcess())
 
 
 def read_in_bulk(
@@ -43,7 +37,7 @@ def read_in_bulk(
     """Fills in `answers`, and returns the indexes of the calls that it has left."""
     unsent, gateway = deque(range(len(planned))), gateways.current()
     patience = min(timeout, FIRST_PATIENCE)
-    if not planned or not all(it[0] in READS for it in planned):
+    if not planned or not READS.keys() >= {it[0] for it in planned}:
         return list(unsent)
     try:
         link = gateway.check(time.monotonic() + patience)
@@ -57,25 +51,29 @@ def read_in_bulk(
         calls, deadline = [], time.monotonic() + patience
         for _ in range(min(GROUP, len(unsent))):
             operation, args, options = planned[index := unsent.popleft()]
+            method, request_for = READS[operation]
             try:
-                method, request = (running := operation(SUSPENDING, *args, **options)).send(None)
+                encoded = request_for(*args, **options).SerializeToString()
             except Exception as error:  # noqa: BLE001 - the other calls' answers must not be lost.
                 answers[index] = noted(error, index, operation)
             else:
-                encoded = request.SerializeToString()
-                calls.append(SharedCall(method, encoded, deadline, wake, (index, running)))
+                calls.append(SharedCall(method, encoded, deadline, wake, index))
         return calls
 
-    def end(call: SharedCall) -> None:
-        index, running = call.waiter
-        try:
-            running.send(gateway.conclude(link, stream, call))
-        except StopIteration as result:
-            answers[index] = result.value
-        except PASSING:
-            failed.append(index)
-        except Exception as error:  # noqa: BLE001 - as above.
-            answers[index] = noted(error, index, planned[index][0])
+    def end(calls: list[SharedCall]) -> None:
+        for call in calls:
+            index = call.waiter
+            if not call.may_have_run:
+                failed.append(index)
+                continue
+            try:
+                response = gateway.conclude(link, stream, call)
+            except PASSING:
+                failed.append(index)
+            except Exception as error:  # noqa: BLE001 - as above.
+                answers[index] = noted(error, index, planned[index][0])
+            else:
+                answers[index] = response.attributes if call.method == "Stat" else response
 
     while True:
         has_room = in_flight + GROUP <= CALLS_IN_FLIGHT
@@ -83,11 +81,7 @@ def read_in_bulk(
             stream.add(calls := begin())
             in_flight += len(calls)
         elif in_flight:
-            for call in (calls := finished.get()):
-                if call.may_have_run:
-                    end(call)
-                else:
-                    failed.append(call.waiter[0])
+            end(calls := finished.get())
             in_flight -= len(calls)
         else:
             return [*unsent, *failed]

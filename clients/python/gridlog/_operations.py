@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Unpack
 
+from . import _reads
 from ._attributes import Attributes, known, removed_xattrs
 from ._leased import Change, LeasedByProcess
 from ._pages import AsyncItems
@@ -168,7 +169,7 @@ class Operations:
 
     async def stat(self, path: str, *, full: bool = False) -> pb.Attributes:
         """With `full` it gives `data`, `xattrs` and a link's `target` too."""
-        return (await self._read("Stat", build(pb.StatRequest, path=path, full=full))).attributes
+        return (await self._read("Stat", _reads.stat(path, full=full))).attributes
 
     async def set_quota(
         self,
@@ -184,7 +185,7 @@ class Operations:
         )
 
     async def quota(self, path: str) -> pb.QuotaGetResponse:
-        return await self._read("QuotaGet", build(pb.QuotaGetRequest, path=path))
+        return await self._read("QuotaGet", _reads.quota(path))
 
     async def set_trash(self, volume: str, keep_s: int) -> None:
         """Makes a volume keep what is deleted or replaced for so long. 0 empties its trash."""
@@ -229,7 +230,7 @@ class Operations:
         self, path: str, *, after: str | None = None, full: bool = False
     ) -> pb.ListResponse:
         """Up to 1,000 of a directory's `entries`, in byte order, and whether there are `more`."""
-        return await self._read("List", build(pb.ListRequest, path=path, after=after, full=full))
+        return await self._read("List", _reads.list_page(path, after=after, full=full))
 
     def _list(self, path: str, after: str | None, full: bool) -> AsyncItems[pb.Entry]:
         async def fetch() -> tuple[Sequence[pb.Entry], bool]:
@@ -253,9 +254,7 @@ class Operations:
 
         The next page starts at `next`. A page may be short or empty, and is the last only if that is "".
         """
-        request = build(
-            pb.ScanRequest, path=path, start=start, prefix=prefix, limit=limit, full=full
-        )
+        request = _reads.scan_page(path, start=start, prefix=prefix, limit=limit, full=full)
         return await self._read("Scan", request)
 
     def _scan(

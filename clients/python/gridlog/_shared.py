@@ -85,18 +85,19 @@ class SharedStream:
 
     def add(self, calls: list[SharedCall]) -> None:
         """A call finishes at once, without having run, if it is too large or the stream has ended."""
+        fitting = [call for call in calls if len(call.request) <= FULL_MESSAGE_BYTES]
         with self._lock:
-            most_bytes, refused = -1 if self._ended.is_set() else FULL_MESSAGE_BYTES, []
+            if self._ended.is_set():
+                fitting = []
             if not self._queued and self._is_accepted:
                 self._signals.put(True)
-            for number, call in enumerate(calls, self._last_id + 1):
-                if len(call.request) > most_bytes:
-                    refused.append(call)
-                else:
-                    self._unanswered[number] = call
-                    self._queued.append(number)
-            self._last_id += len(calls)
-        _wake(refused)
+            numbers = range(self._last_id + 1, self._last_id + 1 + len(fitting))
+            self._unanswered.update(zip(numbers, fitting, strict=True))
+            self._queued.extend(numbers)
+            self._last_id += len(fitting)
+        if len(fitting) < len(calls):
+            taken = set(fitting)
+            _wake([call for call in calls if call not in taken])
 
     def end_if_idle(self, but_for: str = "") -> bool:
         """Calls of the method `but_for` do not count. Their callers send them again."""
