@@ -22,6 +22,6 @@ The review's table had one page for each chapter. We kept a page for each topic,
 
 ## How it was checked
 
-- A script listed each code span, and each number with a unit, that the old pages had and the new ones lack. It found twelve. Four were put back, and the rest are there in other words.
+- A script listed each code span, and each number with a unit, that the old pages had and the new ones lack. It found eleven. Five were put back, and the rest are there in other words.
 - `scripts/manual_test.py` is new in the gate. It follows every link to its heading, and every page and heading that a message or comment cites.
 - The steps for three zones with TLS were followed with three loopback addresses and `gridlog host`. The steps for systemd were not run.

@@ -5,6 +5,7 @@
     tools/fault-suite/install
     target/client-tools/bin/python scripts/interfaces.py [PATTERN] [-- FLAGS OF gridlog up]
 
+The pattern `table` stands for the trials of the table in docs/performance.md.
 GRIDLOG names the program. TMPDIR must be on a real disk.
 """
 
@@ -35,6 +36,10 @@ NEW_NAMES = itertools.count()
 RECORD = b"r" * 64
 # The stream `read` has this many records, which fit in one page.
 RECORDS_TO_READ = 16_000
+TABLE = (
+    r"(rust|go) (stat /whole|create /split) x4096|go (stat|create) /whole x1$|^pipe|^watch .* x1000"
+    r"|python \w+, (\d+ threads|batches of 20000|1000 tasks)"
+)
 
 # It has at least `calls` and `seconds`.
 Report = dict[str, Any]
@@ -260,6 +265,7 @@ def main() -> None:
     parser.add_argument("pattern", nargs="?", default="", help="run only the trials that match")
     parser.add_argument("layout", nargs="*")
     args = parser.parse_args()
+    args.pattern = TABLE if args.pattern == "table" else args.pattern
     run("go", "build", "-C", ROOT / "clients/go", "-o", GO_PROGRAM, "./cmd/rate")
     failures = sum(run_trials(machine, args) for machine in ["metadata", "stream"])
     raise SystemExit(1 if failures else 0)
