@@ -72,6 +72,11 @@ impl Handler for Edge {
         self.host.on_client_open(conn, credentials);
     }
 
+    #[inline]
+    fn expect_requests(&self, conn: ConnId) {
+        self.host.expect_requests(conn);
+    }
+
     fn on_client_backlog(&mut self, wait: Duration) {
         self.host.cx.time(Stage::SocketWait, wait);
     }

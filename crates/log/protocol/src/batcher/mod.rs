@@ -145,6 +145,11 @@ impl Batcher {
         }
     }
 
+    #[inline]
+    pub fn expect_requests(&self, conn: ConnId) {
+        self.clients.get(&conn).inspect(|&client| gridlog_machine::cache::fetch(client));
+    }
+
     pub fn attach(
         &mut self,
         from: ConnId,

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use gridlog_machine::cache::fetch;
+
 use super::{Host, ReplicaRole};
 use crate::acceptor::Word;
 use crate::access::{Credentials, Rights};
@@ -37,6 +39,13 @@ impl<R: ReplicaRole> Host<R> {
     /// From now on, denies what a gateway asks on behalf of these tenants. The gateway may not know yet.
     pub fn on_revoked(&mut self, tenants: impl IntoIterator<Item = Principal>) {
         self.revoked.extend(tenants);
+    }
+
+    /// Asks for the memory that this connection's next request will need.
+    #[inline]
+    pub fn expect_requests(&self, conn: ConnId) {
+        self.clients.get(&conn).inspect(|&credentials| fetch(credentials));
+        self.batcher.iter().for_each(|batcher| batcher.expect_requests(conn));
     }
 
     /// Serves requests from the front of `requests`, which are a frame from an open connection or

@@ -5,6 +5,7 @@
 
 use std::collections::BinaryHeap;
 
+use gridlog_machine::cache::fetch_span;
 use gridlog_protocol::{ConnId, Formats, LogFormat, Principal};
 use mio::Token;
 
@@ -45,6 +46,18 @@ impl Endpoint {
         if !client.cork.is_held || outbox.len() >= MOST_CORKED_BYTES {
             self.uncork(key);
         }
+    }
+
+    /// Only a hint that this client is about to be answered. Among a thousand clients each lookup is a
+    /// few cache misses, and those of lookups that follow each other at once overlap.
+    #[inline]
+    pub fn expect_answer(&self, conn: ConnId) {
+        self.clients.get(&conn).inspect(|&&key| self.prefetch_connection(key));
+    }
+
+    #[inline]
+    pub(super) fn prefetch_connection(&self, key: Key) {
+        self.connections.get(key).inspect(|&it| fetch_span(it, size_of::<Connection>()));
     }
 
     #[inline]

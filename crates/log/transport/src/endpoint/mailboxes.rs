@@ -8,18 +8,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
+use gridlog_machine::cache::fetch_line;
 use gridlog_protocol::ConnId;
 
-use super::Endpoint;
 use super::coalescing::SHORTEST_GAP;
 use super::connection::{Key, Party};
 use super::socket::Socket;
+use super::{Endpoint, Handler};
 use crate::mailbox::{Bell, Bypass, Mailbox, Offer};
 
 /// Polling an empty mailbox for this long costs about as much as one read of a socket.
 const IDLE: Duration = Duration::from_millis(100);
 /// A client has accepted an offer before it sends anything in answer to the reply. Only pings come sooner.
 const READS_TO_ACCEPT: u8 = 8;
+
+/// How far a poll prefetches ahead.
+const AHEAD: usize = 16;
 
 /// What a local connection has besides its socket.
 #[derive(Default)]
@@ -62,6 +66,9 @@ impl Local {
     #[inline]
     pub fn prefetch_outgoing(&self) {
         self.bypass.outgoing().inspect(|it| it.hint().prefetch());
+        if let Stage::Ringing(bell) = &self.stage {
+            fetch_line(Arc::as_ptr(bell));
+        }
     }
 
     pub fn writer<'a>(&'a mut self, socket: &'a Socket) -> Writer<'a> {
@@ -138,6 +145,8 @@ pub struct Mailboxes {
     /// Those that are open. A client that has gone stays here until it is found idle.
     polled: Vec<Polled>,
     polled_at: Option<Instant>,
+    /// Those that a poll finds to have posted, each with its place in `polled` unless it has been closed.
+    posted: Vec<(Key, ConnId, Option<usize>)>,
     /// The endpoint polls for a while after it was last busy. A stall makes it seem idle, just when
     /// it can least afford its sockets.
     polls_until: Option<Instant>,
@@ -216,7 +225,7 @@ impl Endpoint {
     }
 
     /// Finds the clients that have posted. It closes the mailboxes that are idle, or all if the endpoint is.
-    pub(super) fn poll_mailboxes(&mut self) {
+    pub(super) fn poll_mailboxes(&mut self, handler: &impl Handler) {
         let now = self.now;
         if self.coalescing.is_on(self.clients.len(), now) {
             self.mailboxes.polls_until = Some(now + IDLE);
@@ -229,24 +238,51 @@ impl Endpoint {
         }
         self.mailboxes.polled_at = Some(now);
         let idle_since = now.checked_sub(IDLE).unwrap_or(now);
-        let mut polled = std::mem::take(&mut self.mailboxes.polled);
-        polled.retain_mut(|Polled { mailbox, key, conn, used }| {
-            let stays_open = is_busy && *used >= idle_since;
-            if stays_open && mailbox.is_empty() {
-                return true;
+        let Mailboxes { polled, posted, .. } = &mut self.mailboxes;
+        // Each mailbox is on a page of its own, and a full one is in another core's cache. So all are
+        // looked at before any is acted on, which lets the misses overlap.
+        let mut index = 0;
+        while let Some(Polled { mailbox, key, conn, used }) = polled.get(index) {
+            polled.get(index + AHEAD).inspect(|it| it.mailbox.prefetch_state());
+            let (key, conn) = (*key, *conn);
+            if !is_busy || *used < idle_since {
+                let connection = self.connections.get_mut(key);
+                let connection = connection.filter(|it| it.party == Party::Client(conn));
+                if connection
+                    .and_then(|it| it.stream.local.as_mut())
+                    .is_some_and(|it| it.bypass.close())
+                {
+                    posted.push((key, conn, None));
+                }
+                polled.swap_remove(index);
+                continue;
             }
-            mailbox.hint().prefetch();
-            let connection = self.connections.get_mut(*key);
-            let Some(connection) = connection.filter(|it| it.party == Party::Client(*conn)) else {
-                return false;
-            };
-            let local = connection.stream.local.as_mut().expect("it has a mailbox");
-            if (stays_open || local.bypass.close()) && !connection.readable {
-                (connection.readable, *used) = (true, now);
-                self.schedule(*key);
+            if !mailbox.is_empty() {
+                mailbox.hint().prefetch();
+                posted.push((key, conn, Some(index)));
             }
-            stays_open
-        });
-        self.mailboxes.polled = polled;
+            index += 1;
+        }
+        self.schedule_posted(handler);
+    }
+
+    /// Queues the clients that have been found to have posted.
+    fn schedule_posted(&mut self, handler: &impl Handler) {
+        let mut posted = std::mem::take(&mut self.mailboxes.posted);
+        for &(key, conn, _) in &posted {
+            self.prefetch_connection(key);
+            handler.expect_requests(conn);
+        }
+        for (key, conn, index) in posted.drain(..) {
+            if let Some(connection) = self.connections.get_mut(key)
+                && connection.party == Party::Client(conn)
+                && !std::mem::replace(&mut connection.readable, true)
+            {
+                // One whose client gets no turn goes idle, or it would be found in every round.
+                index.into_iter().for_each(|index| self.mailboxes.polled[index].used = self.now);
+                self.schedule(key);
+            }
+        }
+        self.mailboxes.posted = posted;
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 
-use gridlog_machine::cache::{LINE_BYTES, fetch_span};
+use gridlog_machine::cache::{LINE_BYTES, fetch_line, fetch_span};
 use rustix::fs::{SealFlags, fcntl_get_seals, fstat};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
@@ -146,6 +146,11 @@ impl Mailbox {
         room.iter().zip(new).for_each(|(to, &byte)| to.store(byte, Relaxed));
         state.compare_exchange(before, before + new.len() as u64, Release, Relaxed).ok()?;
         Some(held)
+    }
+
+    #[inline]
+    pub fn prefetch_state(&self) {
+        fetch_line(self.state.as_ptr());
     }
 
     #[inline]
