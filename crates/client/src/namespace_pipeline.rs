@@ -68,6 +68,12 @@ impl NamespacePipeline {
         self.pipeline.prefetch();
     }
 
+    /// See [`Pipeline::prefetch_for_answers`].
+    #[inline]
+    pub fn prefetch_for_answers(&self) {
+        self.pipeline.prefetch_for_answers();
+    }
+
     pub fn in_flight(&self) -> usize {
         self.router.in_flight(&self.pipeline)
     }

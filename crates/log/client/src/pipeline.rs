@@ -197,9 +197,7 @@ impl Pipeline {
     ) -> Poll<()> {
         let mut has_news = self.news.take(cx);
         if has_news {
-            self.answers_hint.inspect(|it| it.prefetch());
-            fetch(&*self.timer);
-            self.prefetch_own();
+            self.prefetch_for_answers();
         }
         let (was_full, mut progress) = (!layer.has_room(&self.session), Poll::Pending);
         let mut on_done = |token, outcome: Result<&[u8], Failure>| {
@@ -230,6 +228,14 @@ impl Pipeline {
     pub fn prefetch(&self) {
         self.requests_hint.inspect(|it| it.prefetch());
         self.news.prefetch();
+        self.prefetch_own();
+    }
+
+    /// The same for a pipeline that has woken its task.
+    #[inline]
+    pub fn prefetch_for_answers(&self) {
+        self.answers_hint.inspect(|it| it.prefetch());
+        fetch(&*self.timer);
         self.prefetch_own();
     }
 

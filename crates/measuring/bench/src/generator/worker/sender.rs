@@ -51,6 +51,14 @@ impl Sender {
     }
 
     #[inline]
+    pub fn prefetch_for_answers(&self) {
+        match self {
+            Sender::Namespace(pipeline) => pipeline.prefetch_for_answers(),
+            Sender::KeyValue(pipeline) => pipeline.prefetch_for_answers(),
+        }
+    }
+
+    #[inline]
     pub fn submit(
         &mut self,
         route: Route,
