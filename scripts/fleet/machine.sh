@@ -61,12 +61,14 @@ record() {
 # process_of ROLE: the last process that `serve` started for a node of that role.
 process_of() { awk -v role="$1" '$1 == "started" && index($2, role) == 1 { id = $NF } END { print id }' "$results/serve.log"; }
 
+# It looks a few seconds ahead, or the successor's machine would find that it leads too.
 freeze-leader() {
-  wait_until "$2"
   local sample leader
+  wait_until $(($2 - 3))
   sample=$(samples --once)
   [[ $sample == *'"leader_leading"'* ]] || return 0
   leader=$(process_of leader)
+  wait_until "$2"
   echo "froze $leader at $EPOCHREALTIME"
   kill -STOP "$leader" && sleep "$1" && kill -CONT "$leader"
 }
