@@ -318,3 +318,54 @@ impl Objects {
         }));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, SystemTime};
+
+    use gridlog_cluster::{Config, Layout};
+    use gridlog_protocol::wire::value::{Stamp, Value};
+    use gridlog_protocol::{Epoch, MachineId, PartitionId};
+    use indicatif::ProgressBar;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_state_hash_is_compared_unless_its_shard_was_following_a_partition() {
+        let (place, shards) = (&Place::in_memory(), [ShardId(0), ShardId(1)]);
+        for (shard, first) in shards.into_iter().flat_map(|it| [(it, 2), (it, 4)]) {
+            let hash = Some(StateHash { slot: Slot(first + 1), log: 0, state: 0 });
+            let values = vec![Value::no_op(Stamp::default()); 2];
+            let (segment, bytes) = Segment::pack(("t", shard), Slot(first), &values, hash);
+            place.put_part(segment.part_of("t").name, bytes).await.unwrap();
+        }
+        let mut timeline = Timeline::read(place, "t", Extent::Whole).await.unwrap();
+
+        let mut membership = Layout { shards: Some(2), ..Layout::default() }.membership().unwrap();
+        membership.placement.map.pinned.insert(PartitionId(1), shards[0]);
+        let config = &Config::new(membership.clone(), MachineId::constant("kv", 1));
+        let (began, patience, progress) =
+            (SystemTime::now(), Duration::ZERO, &ProgressBar::hidden());
+        let plan = crate::Plan { id: 1, began, config, place, patience, progress };
+        for shard in shards {
+            let copy =
+                ShardCopy { shard, files: Vec::new(), journal: Vec::new(), state_hash: None };
+            timeline.add(
+                format!("base {shard}"),
+                plan.manifest(Slot(1), vec![copy], &membership),
+                0,
+            );
+        }
+        let mut target = membership.placement.map.clone();
+        target.pinned.insert(PartitionId(1), shards[1]);
+        (membership.epoch, membership.since) = (Epoch(membership.epoch.0 + 1), Slot(4));
+        membership.placement.target = Some(target);
+        timeline.add("move".into(), plan.manifest(Slot(4), Vec::new(), &membership), 0);
+
+        for (slot, wanted) in [(3, [Some(3), Some(3)]), (5, [Some(5), None])] {
+            let copies = timeline.manifest(Slot(slot)).await.unwrap().shards;
+            let hashed = copies.iter().map(|it| it.state_hash.map(|hash| hash.slot.0));
+            assert_eq!(Vec::from_iter(hashed), wanted);
+        }
+    }
+}
