@@ -73,6 +73,6 @@ pub use service::{
     simulate_storm,
 };
 pub use stutter::{Stutter, simulate_stutter};
-pub use tree::simulate_tree;
+pub use tree::{simulate_revived_files, simulate_tree};
 pub use upgrade::simulate_upgrade;
 pub use world::{Run, simulate, simulate_distant, simulate_slow, simulate_upkeep};

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use gridlog_sim::{run_seeds, simulate_tree};
+use gridlog_sim::{Simulation, run_seeds, simulate_revived_files, simulate_tree};
 
 /// The slow paths that the seeds must reach between them, or they prove little.
 const REQUIRED: &[&str] = &[
@@ -73,14 +73,31 @@ const REQUIRED: &[&str] = &[
     "feed_pages_during_moves",
 ];
 
-#[test]
-fn a_splitting_tree_gives_the_answers_of_an_unsplit_one_and_takes_every_slow_path() {
+fn pass_and_reach(simulation: Simulation, seeds: u64, required: &[&str]) {
     let threads = thread::available_parallelism().map_or(1, usize::from);
-    let campaign = run_seeds(simulate_tree, 0..600, threads, |_| {});
+    let campaign = run_seeds(simulation, 0..seeds, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
     let is_missed = |what: &&&str| campaign.reach.get(**what).is_none_or(|it| it.seeds == 0);
-    let missed: Vec<_> = REQUIRED.iter().filter(is_missed).collect();
+    let missed: Vec<_> = required.iter().filter(is_missed).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn a_splitting_tree_gives_the_answers_of_an_unsplit_one_and_takes_every_slow_path() {
+    pass_and_reach(simulate_tree, 600, REQUIRED);
+}
+
+#[test]
+fn nothing_is_both_revived_and_reported_to_a_collector() {
+    let required = [
+        "local revive Ok",
+        "transaction revive Ok",
+        "transaction revive NotFound",
+        "local revive_data Ok",
+        "transaction revive_data Ok",
+        "a dead file reported",
+    ];
+    pass_and_reach(simulate_revived_files, 100, &required);
 }
 
 #[test]

@@ -122,6 +122,8 @@ pub fn verb_of(op: Op<'_>) -> &'static str {
         Op::MakeAll { .. } => "mkdir_all",
         Op::TrashSet { .. } => "trash_set",
         Op::Undelete { .. } => "undelete",
+        Op::Revive { if_version: None, .. } => "revive",
+        Op::Revive { .. } => "revive_data",
         Op::CollectSet { .. } => "collect_set",
         Op::CollectForget { .. } => "collect_forget",
         _ => "read",

@@ -49,6 +49,7 @@ fn may_follow(step: Op<'_>, earlier: &[Op<'_>], volume: &str) -> bool {
             | Op::MakeAll { .. }
             | Op::TrashSet { .. }
             | Op::Undelete { .. }
+            | Op::Revive { .. }
             | Op::CollectSet { .. }
             | Op::CollectAbandon { .. }
             | Op::CollectForget { .. }

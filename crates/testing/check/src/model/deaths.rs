@@ -16,6 +16,9 @@ pub struct Contents {
     details: Details,
 }
 
+/// A file's ID, whether only its data has died, and that data. It is all by which a store erases.
+pub type Corpse = (u64, bool, Vec<u8>);
+
 #[derive(Default)]
 pub struct Deaths {
     /// The files that were in the tree, or could be brought back, in the latest state.
@@ -27,6 +30,16 @@ pub struct Deaths {
     owed: BTreeSet<Contents>,
     /// The files that have been in a trash.
     trashed: BTreeSet<u64>,
+    /// How often each has died, less how often it has been revived.
+    unrevived: BTreeMap<Corpse, u32>,
+    /// The most of those deaths that one listing has had.
+    listed: BTreeMap<Corpse, u32>,
+}
+
+impl Contents {
+    fn corpse(&self) -> Corpse {
+        (self.id, self.is_overwrite, self.details.data.clone())
+    }
 }
 
 impl Deaths {
@@ -44,10 +57,11 @@ impl Deaths {
             if new.is_none_or(|new| !data.is_empty() && *data != new.details.data) {
                 let mut dead = Contents { is_overwrite: new.is_some(), ..old };
                 dead.details.xattrs.retain(|_, _| new.is_none());
-                let needed = Collection::with_overwrites(dead.is_overwrite);
-                if self.collecting.get(&dead.volume) >= Some(&needed) {
+                let collection = self.collecting.get(&dead.volume);
+                if collection.is_some_and(|it| it.has_overwrites() || !dead.is_overwrite) {
                     self.owed.insert(dead.clone());
                 }
+                *self.unrevived.entry(dead.corpse()).or_default() += 1;
                 self.dead.insert(dead);
             }
         }
@@ -67,6 +81,30 @@ impl Deaths {
             }
         }
         Ok(())
+    }
+
+    /// Takes all that collectors could be told at one moment. Fails with what is not dead.
+    pub fn on_listing(&mut self, pages: &[DeadPage]) -> Result<(), Corpse> {
+        let mut counts = BTreeMap::<Corpse, u32>::new();
+        for it in pages.iter().flat_map(|page| &page.entries) {
+            *counts.entry((it.id, it.is_overwrite, it.details.data.clone())).or_default() += 1;
+        }
+        for (corpse, count) in counts {
+            if self.unrevived.get(&corpse) < Some(&count) {
+                return Err(corpse);
+            }
+            let most = self.listed.entry(corpse).or_default();
+            *most = count.max(*most);
+        }
+        Ok(())
+    }
+
+    /// Says whether it had a death of which no collector can have heard.
+    pub fn on_revival(&mut self, corpse: Corpse) -> bool {
+        self.owed.retain(|it| it.corpse() != corpse);
+        let listed = self.listed.get(&corpse).copied().unwrap_or_default();
+        let unrevived = self.unrevived.get_mut(&corpse).filter(|it| **it > listed);
+        unrevived.map(|it| *it -= 1).is_some()
     }
 
     /// The part of [`owed`](Self::owed) that does not wait for an expired trash to be freed.

@@ -17,7 +17,7 @@ use gridlog_metadata::api::{
 
 use gridlog_protocol::Moment;
 
-pub use deaths::Deaths;
+pub use deaths::{Corpse, Deaths};
 use paths::{ancestors, is_below, is_volume, name, parent};
 
 /// What an operation is told by the log.

@@ -46,6 +46,9 @@ pub fn is_well_formed(op: Op<'_>) -> bool {
             Op::CollectSet { path, .. } | Op::CollectForget { path, .. } => is_volume(path),
             Op::CollectList { path, limit, .. } => is_volume(path) && limit != Some(0),
             Op::Undelete { id, .. } => id <= MAX_NUMBER,
+            Op::Revive { row, fields, if_version, .. } => {
+                fields_fit(fields) && fit(&[Some(row.id), if_version])
+            }
             Op::Move { to, guard, to_guard, .. } | Op::Exchange { to, guard, to_guard, .. } => {
                 is_path(to) && guard_fits(guard) && guard_fits(to_guard)
             }

@@ -38,6 +38,16 @@ impl Namespace {
             }
             Op::CollectForget { .. } => Ok(Answer::Done),
             Op::Undelete { to, id } => self.undelete(to, id, at),
+            // It takes the row on trust. `Deaths` judges that.
+            Op::Revive { path, row, fields, if_version: None } => {
+                self.make(path, Kind::File, fields, at)?;
+                self.node_mut(path)?.id = row.id;
+                Ok(Answer::Changed { version: at.number })
+            }
+            Op::Revive { path, row, fields, if_version } => {
+                let guard = Guard { if_id: Some(row.id), if_version, token: None };
+                self.write(Op::Update { path, fields, guard }, at)
+            }
             Op::Make { path, kind, fields } => {
                 let id = self.make(path, kind, fields, at).map(|()| at.number)?;
                 Ok(if let Op::Make { .. } = op {

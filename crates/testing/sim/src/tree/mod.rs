@@ -7,6 +7,7 @@
 mod caller;
 mod layout;
 mod pipeline;
+mod revivals;
 mod workload;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use rand::{Rng, SeedableRng};
 pub use self::caller::call;
 pub use self::layout::{Simulated, plan, shuffle};
 pub use self::pipeline::Pipeline;
+pub use self::revivals::simulate_revived_files;
 use crate::env::{Env, PATIENCE};
 use crate::machine;
 use crate::network::Weather;
@@ -68,6 +70,8 @@ pub struct TreeScenario {
     /// Whether the clients and watchers have rights only to the group's volumes, and not to `/`.
     is_tenant: bool,
     sets_quotas: bool,
+    /// Whether the clients set floors, and revive dead files.
+    revives: bool,
     /// The most operations that a client has in flight.
     window: usize,
     /// The longest that a client waits between operations.
@@ -103,6 +107,7 @@ pub(crate) fn draw(rng: &mut SmallRng) -> Scenario {
         group: if rng.random_bool(0.25) { &SHARED_HOME } else { &SEPARATE_HOMES },
         is_tenant: rng.random_bool(0.3),
         sets_quotas: rng.random_bool(0.8),
+        revives: false,
         window: pick(rng, [1, 2, 4]),
         think: PATIENCE / pick(rng, [1, 2, 5]),
     };

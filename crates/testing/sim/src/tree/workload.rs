@@ -7,6 +7,7 @@ use gridlog_client::routing::RouteCache;
 use gridlog_metadata::api::{Op, Outcome};
 use rand::Rng;
 
+use super::revivals;
 use crate::env::Env;
 use crate::oracle::{Caller, OperationId, Violation};
 use crate::scenario::pick;
@@ -27,7 +28,7 @@ impl Workload {
 
     pub fn next(&mut self, env: &mut Env) -> OperationId {
         loop {
-            let op = self.filling(env);
+            let op = self.filling(env).or_else(|| revivals::next(env));
             let op = op.unwrap_or_else(|| self.0.next(&env.oracle.tree_mut().sketch));
             let is_allowed = !env.tree().is_tenant || op.get().path() != "/";
             if is_allowed && let Some(id) = env.oracle.tree_mut().add(op) {

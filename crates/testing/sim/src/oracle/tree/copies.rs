@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use gridlog_check::history::OwnedOp;
 use gridlog_machine::transact_without_log;
 use gridlog_metadata::api::{
-    Answer, DeadPage, Op, Options, ROOT_PARTITION, Receipt, Redirect, Reply, decode_reply,
-    redirect_in,
+    Answer, DeadFile, DeadPage, DeadRow, Guard, Kind, Op, Options, ROOT_PARTITION, Receipt,
+    Redirect, Reply, decode_reply, redirect_in,
 };
 use gridlog_metadata::{Namespace, check_invariants};
-use gridlog_protocol::{PartitionId, Position, Route, StateMachine, codec};
+use gridlog_protocol::{Moment, PartitionId, Position, Route, StateMachine, codec};
 
 use super::timeline::Part;
 use crate::machine::Version;
@@ -49,7 +50,21 @@ impl Copies {
         self.partitions().find(is_busy)
     }
 
+    /// The unsplit tree has other rows of dead files. So a revival is an update there, of a file that is first
+    /// made at the position which is its ID.
     pub fn run_unsplit(&mut self, Part { op, at, .. }: &Part) {
+        let Op::Revive { path, row, fields, if_version } = op.get() else {
+            return self.apply_unsplit(op, at);
+        };
+        if if_version.is_none() {
+            let make = Op::Make { path, kind: Kind::File, fields }.into();
+            self.apply_unsplit(&make, &Moment { position: Position(row.id), ..*at });
+        }
+        let update = Op::Update { path, fields, guard: Guard::default() }.into();
+        self.apply_unsplit(&update, &Moment { commit: at.position, ..*at });
+    }
+
+    fn apply_unsplit(&mut self, op: &OwnedOp, at: &Moment) {
         let (route, mut result) = (op.get().route(), Vec::new());
         match &route {
             &Route::One(id) => {
@@ -80,14 +95,27 @@ impl Copies {
             .filter_map(move |(&id, it)| Some((id, &**it.range(..=last).next_back()?.1)))
     }
 
+    /// The latest rows of the volume at `path`, also those that have become due under its present floor.
+    pub fn rows(&self, path: &str) -> Vec<(DeadRow, DeadFile)> {
+        let mut rows = Vec::new();
+        for (queue, state) in self.states_at(Position(u64::MAX)) {
+            let (from, mut result) = (DeadRow { queue, position: 0, id: 0 }, Vec::new());
+            state.read(0, &codec::encode(&Op::Remains { path, from, limit: 100 }), &mut result);
+            if let Ok(Reply::Ok(Answer::Remains(remains))) = decode_reply(&result) {
+                rows.extend(remains.young);
+            }
+        }
+        rows
+    }
+
     /// Every page of dead files that a partition has for the volume at `path`.
-    pub fn dead_files_at(&self, position: Position, path: &str) -> Vec<DeadPage> {
+    pub fn dead_files_at(&self, position: Position, log_ms: u64, path: &str) -> Vec<DeadPage> {
         let mut pages = Vec::new();
         for (id, state) in self.states_at(position) {
             let page_after = |after| {
                 let (list, mut result) =
                     (Op::CollectList { path, after, min_age_s: 0, limit: None }, Vec::new());
-                state.read(0, &codec::encode(&list), &mut result);
+                state.read(log_ms, &codec::encode(&list), &mut result);
                 let Ok(Reply::Ok(Answer::Dead(page))) = decode_reply(&result) else { return None };
                 page.receipt.and(Some(page))
             };

@@ -22,7 +22,9 @@ use gridlog_client::routing::Limits;
 use gridlog_client::{Failure, Identity};
 use gridlog_machine::parts::ChangeFeed;
 use gridlog_metadata::Namespace;
-use gridlog_metadata::api::{Answer, Op, Outcome, Reply, decode_command, decode_reply};
+use gridlog_metadata::api::{
+    Answer, DeadFile, DeadRow, Op, Outcome, Reply, decode_command, decode_reply,
+};
 use gridlog_protocol::{PartitionId, Position, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -154,6 +156,11 @@ impl Tree {
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
         self.copies.iter().flat_map(Copies::partitions)
+    }
+
+    /// Rows of dead files that a client may try to revive.
+    pub fn rows(&self, path: &str) -> Vec<(DeadRow, DeadFile)> {
+        self.copies.iter().flat_map(|copies| copies.rows(path)).collect()
     }
 
     /// No reservation or count may outlive the requests that caused it.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use gridlog_check::history::{OwnedOp, error_of, import_entries, verb_of};
-use gridlog_check::model::{Deaths, Namespace as Model};
+use gridlog_check::model::{Corpse, Deaths, Namespace as Model};
 use gridlog_metadata::api::{Answer, Error, Op, Outcome, Redirect, Reply, volume_of};
 use gridlog_protocol::Generation;
 use gridlog_protocol::{Moment, Position};
@@ -12,6 +12,8 @@ use gridlog_protocol::{Moment, Position};
 use super::{OperationId, Run, Tree, circumstances, decode};
 use crate::machine::TreeExecution;
 use crate::oracle::{Verdict, Violation, require};
+
+const AFTER_EVERY_FLOOR_MS: u64 = 1 << 50;
 
 /// Every state that the true tree has had. It is never empty.
 pub struct Timeline(pub Vec<Point>);
@@ -108,6 +110,15 @@ pub fn parts_of(op: Op<'_>, at: Moment, reply: &Reply, exists: impl Fn(&str) -> 
     parts
 }
 
+fn revived_by(run: &Run) -> Option<Corpse> {
+    match decode(&run.execution) {
+        (Op::Revive { row, fields, if_version, .. }, Reply::Ok(_)) => {
+            Some((row.id, if_version.is_some(), fields.data?.into()))
+        }
+        _ => None,
+    }
+}
+
 impl Tree {
     /// Fills in the timeline. Each write must have the outcome on the model that it really had.
     pub(super) fn replay(&mut self) -> Result<Endings, Violation> {
@@ -148,13 +159,35 @@ impl Tree {
             return Ok(());
         };
         let mut deaths = Deaths::default();
+        let has_revivals = self.runs.values().any(|run| revived_by(run).is_some());
         for pair in self.timeline.0.windows(2) {
-            pair.iter().for_each(|point| deaths.observe(&point.model, pair[1].log_ms));
+            let (before, &Point { position, log_ms, ref model }) = (&pair[0], &pair[1]);
+            deaths.observe(&before.model, log_ms);
+            if has_revivals {
+                let pages_of = |path: &String| copies.dead_files_at(before.position, log_ms, path);
+                let volumes = before.model.collecting_volumes();
+                let told = deaths.on_listing(&Vec::from_iter(volumes.iter().flat_map(pages_of)));
+                require!(
+                    OneTree,
+                    told.is_ok(),
+                    "it is reported before {position}, and lives: {told:?}"
+                );
+            }
+            let run = self.runs.get(&position).filter(|_| position != before.position);
+            if let Some(corpse) = run.and_then(revived_by) {
+                let is_fair = deaths.on_revival(corpse.clone());
+                require!(
+                    OneTree,
+                    is_fair,
+                    "{corpse:?} is revived at {position}, and may be erased"
+                );
+            }
+            deaths.observe(model, log_ms);
         }
         let Point { position, model, .. } = self.timeline.last();
         let mut is_reached = false;
         for path in &model.collecting_volumes() {
-            for page in copies.dead_files_at(*position, path) {
+            for page in copies.dead_files_at(*position, AFTER_EVERY_FLOOR_MS, path) {
                 let judged = deaths.on_page(path, &page);
                 require!(OneTree, judged.is_ok(), "it is reported, and has not died: {judged:?}");
                 is_reached = true;
@@ -177,6 +210,10 @@ impl Tree {
             if error_of(&part.outcome) == Some(Error::NoSpace)
                 && self.out_of_memory.contains(&at.position)
             {
+                continue;
+            }
+            // The model has no rows, so it cannot tell whether one has gone.
+            if matches!(op, Op::Revive { .. }) && part.outcome == Err(Error::NotFound) {
                 continue;
             }
             let mut next = Model::clone(&model);
