@@ -47,9 +47,14 @@ class Judges(unittest.TestCase):
             self.assertEqual(breaches(check_scans, slide(0), lie), {"pages of a scan"}, what)
 
     def test_a_rollback_that_succeeds_must_have_brought_back_each_id(self):
-        rollback = {"note": "rollback", "status": 0, "wanted": {"a": [7, 1]}, "found": {"a": [7, 1]}}
+        rollback = {"note": "rollback", "status": 0, "wanted": {"a": [7, 1, "x"]}, "found": {"a": [7, 1, "x"]}, "revives": False}
         self.assertEqual(breaches(check_archives, rollback, rollback | {"status": 1, "found": {}}), set())
-        self.assertEqual(breaches(check_archives, rollback | {"found": {"a": [8, 1]}}), {"rollbacks"})
+        self.assertEqual(breaches(check_archives, rollback | {"found": {"a": [8, 1, "x"]}}), {"rollbacks"})
+
+    def test_no_rollback_may_leave_contents_that_a_collector_has_erased(self):
+        rollback = {"note": "rollback", "status": 1, "found": {"a": [7, 1, "x"]}, "ended": 100}
+        for data, found in (("y", set()), ("x", {"rollbacks"})):
+            self.assertEqual(breaches(check_archives, {"note": "erased", "contents": [[7, data]]}, rollback), found)
 
     def test_the_newest_moment_must_be_restored(self):
         refusal = {"note": "unarchived", "moment": "latest", "status": 1, "said": ""}
