@@ -8,6 +8,8 @@ import base64
 from collections.abc import Callable
 from typing import Any
 
+from .releases import NEW
+
 Ask = Callable[..., dict[str, Any]]
 DATA = base64.b64encode(b"x" * 4096).decode()
 
@@ -100,6 +102,15 @@ def move_large_records_through_a_trash(ask: Ask, volume: str, other: str) -> Non
         ask("undelete", id=file["id"], to=f"{volume}/{name}")
 
 
+def bury_a_file_under_a_floor(ask: Ask, volume: str, other: str) -> None:
+    ask("collect_set", path=volume, on=True)
+    ask("floor", path=volume)
+    ask("create", path=f"{volume}/zebra")
+    ask("delete", path=f"{volume}/zebra")
+    ask("collect_list", path=volume)
+    ask("collect_set", path=volume, on=True)
+
+
 RULES = [
     empty_a_volume_into_its_trash,
     collect_beside_a_trash,
@@ -109,6 +120,7 @@ RULES = [
     commit_across_a_boundary,
     exchange_and_move_large_records,
     move_large_records_through_a_trash,
+    bury_a_file_under_a_floor,
 ]
 
 
@@ -117,8 +129,13 @@ def outcomes(cluster: Any, prefix: str) -> list[str]:
     client = cluster.client(timeout=60)
     found: list[str] = []
 
+    def floor(path: str) -> dict[str, Any]:
+        """Only this release's command line can ask for one."""
+        is_set, _ = cluster.give(NEW, "collect", "on", path, "--floor", "1h", "--timeout", "60")
+        return {} if is_set else {"error": "a refusal"}
+
     def ask(op: str, **fields: Any) -> dict[str, Any]:
-        answer = client(op, **fields)
+        answer: dict[str, Any] = floor(**fields) if op == "floor" else client(op, **fields)
         found.append(f"{rule.__name__}, {layout}: {op} gave {answer.get('error', 'ok')}")
         return answer
 
