@@ -71,17 +71,17 @@ A test of the replica now shows both halves. With the default floor the bound is
 **The simulator** runs two archivers and a pruner on one store, which fails each at a random request. The first write that fails takes effect. It copies the store at random moments, and restores a slot of a window
 against the oracle, with a bias to the ends. It has a world of its own, so that no existing seed changes. It does not cover a log that begins again, a change of format or `--at` with a time.
 
-Of the twelve planted bugs, ten fail within 30 seeds, which all pass without a bug. The other two **have not been shown to be caught**, and `run.py` has not been run on any of them.
-`archive-compares-a-followers-hash` passed those 30 seeds, and `run.py` takes 200. If it passes those too, it needs a test that restores a slot during a move. `prune-counts-from-now` concerns times, which the simulator does not cover.
+Of the twelve planted bugs, ten fail within 30 seeds, which all pass without a bug. The other two fail tests of the crate: `archive-compares-a-followers-hash` needed a new one, and
+`prune-counts-from-now` had one that nobody had tried it against. All were planted by hand, and not by `run.py`.
 The replica's two planted bugs for the archive were not tried either.
 
 **MinIO** is the real server, from conda-forge. Debian has only Ceph's gateway, which needs a whole Ceph cluster.
 
 Still open: a base from a replica whose divergence nobody has found yet is believed, if the restored slot is so near that no agreed hash lies between them.
 
-### Measured
+### Measured on two cores
 
-On two cores of a busy machine, which ran everything. The aims are for 100 million files and 300,000 writes a second, and were not measured at that size.
+On two cores of a busy machine, which ran everything. The aims are for 100 million files and 300,000 writes a second, which the next section has.
 
 | | Size | Result |
 | --- | --- | --- |
@@ -94,3 +94,29 @@ On two cores of a busy machine, which ran everything. The aims are for 100 milli
 
 The replicas' cost and the p99 are within the noise of such a machine, and do not show whether the aims of 3% and 10% are met. The archiver's 3 µs a write include its polling. If they did not, one thread would end near 330,000 writes a second,
 so the full peak may need a process for every few shards. A host also reads the last few segments of every other shard, for their state hashes.
+
+### Measured at the size of the aims
+
+`scripts/archive-figures.sh past`, `cost` and `loss`, once each, on 32 quiet cores with one disk, at the state of `63c9154a`. The cluster had 100 million files in four shards of two replicas, with TLS.
+The load was the main mix at 1.305 million a second, which has 300,000 writes. MinIO ran on the same cores, with its bucket in memory and no added delay.
+
+| Aim | Result | |
+| --- | --- | --- |
+| At most 5 s lost, in 20 runs of 20 | 0.4 to 1.0 s in 19, and 3.8 s in the first, while it was still catching up after the outage below. Those 20 killed only the archiver, which leaves the store as the loss of the site would. Killing everything, once, lost 0.5 s | Met |
+| Under 512 MiB | 154 to 185 MiB | Met |
+| Under 10% of the p99 | The writes' was 17, 23 and 17 ms with it, and 542, 56 and 785 ms without | Not judged |
+| Under 3% of throughput | Offered 3.9 million, the cluster carried 2.05, 1.89 and 2.01 with it, and 2.48, 2.35 and 2.33 without. At the aim's rate its nodes took 16.1 cores with it, and 15.1 without. The archiver took 0.35 | **Missed: 17%** |
+| A store that is down for 60 s | One window, and no refused request. Those 60 s were archived in the next 30 | Met |
+| A restore in 60 s | 9.5, 42.7, 9.2 and 11.6 s for a host of each shard, one at a time with all the cores | Met |
+| Each host reads at most 1.2 times its share | 1.02 times, of 1.8 to 2.8 GB | Met |
+| An export of 10 million files in 60 s | 44 s for 14.1 million entries, with IDs | Met |
+| A rollback of a million in 60 s | 51 s from the trash, under that load | Met |
+
+The first bases took 26 to 37 s, for 6 GB. We did not find out why one shard's restore took four times as long as the others'.
+
+**The trials without the archiver were no fair baseline for the p99.** Two of the three refused requests, and we do not know why. Each began as soon as the one before had ended, whereas one with the archiver first waited
+for it to catch up. The replicas also went on keeping journal for it, and the host withheld 174 of 4,544 CPU-seconds in that run. The 85 s around the store's outage had a p99 of 112 ms.
+The next attempt should rest equally before both sides, and begin with trials that no archiver has preceded.
+
+**The archiver read every byte from the disk.** In overload the nodes used *fewer* cores with it, 15 against 18, so they were waiting for something. A replica drops each save of its journal from the page cache as soon as it is synced.
+So the journal's thread fetched it again for the archiver, with no read-ahead, from the disk that the acceptors sync, and saved nothing meanwhile.

@@ -38,6 +38,15 @@ The metrics of the trash and the dead files come from a command, and not from th
 
 The namespace's tests of revivals catch all seven planted bugs. The fault cases passed 60 of 60 runs, but their controls were not run.
 
+## Revivals in the simulator and the outside check
+
+**The model has no queues,** since where a row lies depends on the layout. So it takes a revival's row on trust, and accepts any `not_found`. A second pass counts the deaths of each ID and its data, and at every point of the
+timeline lists all that a collector could be told. A revival needs a death that no listing has had, and no listing may have more than have died. It would not notice a revival that is wrongly refused, which the
+scripted tests do. The clients take rows from the oracle, whether they are young, due or being revived by another. It is a world of its own, `--tree --revivals`, so that no existing seed changes.
+100 seeds made 1,326 revivals, and found no fault.
+
+The outside check rolls a second volume back, whose files are overwritten and deleted for good, while a collector runs. Every other floor ends at about the time of the rollback. No listing may show contents that the collector was given earlier.
+
 ## Measured
 
 All on two cores of a busy machine, which also ran the cluster of one shard with one replica, and with the development profile. Each is one run unless two are given.
@@ -48,12 +57,11 @@ All on two cores of a busy machine, which also ran the cluster of one shard with
 | Rollback of a million files that were deleted for good | 34.1 and 41.1 s | 60 s |
 | Rollback of a million files from the trash | 46.6 s | 60 s |
 
-The aims are for a cluster of 100 million files, whose shard takes longer to replay. That was not measured. `--ids` builds a JSON value for each entry, which is most of its time.
+The aims are for a cluster of 100 million files, whose shard takes longer to replay. [They are met there too](archive.md#measured-at-the-size-of-the-aims). `--ids` builds a JSON value for each entry, which is most of its time.
 A rollback's own thread took 12 to 15 s of CPU, so it would not go below that on more cores. A million *replaced* files take three times the writes, and were not timed.
 
 ## What remains
 
-- The simulator's trees and the outside check send no revival. The namespace's scripted tests, random histories on real processes and a fault case with the example store do.
-- `changed_rules.py` has no rule for the floor, since `gridlog pipe` cannot set one. The review tried a mixed shard by hand: both releases refuse it.
+- No test rolls back beside a watcher, a volume that is out of memory, or `collect off --force`, or after a restore. Only single revivals meet those, in the namespace's tests.
 - `--assume-contents` is refused for any volume that collects. A volume that no longer reports overwrites may still have rows of them.
 - The standby site is not built.
