@@ -43,7 +43,7 @@ The namespace's tests of revivals catch all seven planted bugs. The fault cases 
 **The model has no queues,** since where a row lies depends on the layout. So it takes a revival's row on trust, and accepts any `not_found`. A second pass counts the deaths of each ID and its data, and at every point of the
 timeline lists all that a collector could be told. A revival needs a death that no listing has had, and no listing may have more than have died. It would not notice a revival that is wrongly refused, which the
 scripted tests do. The clients take rows from the oracle, whether they are young, due or being revived by another. It is a world of its own, `--tree --revivals`, so that no existing seed changes.
-100 seeds made 1,326 revivals, and found no fault.
+100 seeds made 1,326 revivals, and found no fault. Three planted bugs were tried on 16 seeds: `row-of-any-age-is-revived` failed 1, `revival-needs-no-row` 3 and `revival-keeps-its-row` 10.
 
 The outside check rolls a second volume back, whose files are overwritten and deleted for good, while a collector runs. Every other floor ends at about the time of the rollback. No listing may show contents that the collector was given earlier.
 
