@@ -155,7 +155,7 @@ The next is `gateway-exits-late`, at 11.02 s of 11.5. That is two timers of the 
 ## Two retired layouts
 
 - **The wire's `OpenSession`** is denied, and its number is reserved. No client of 0.2.0 or 0.3.0 sends it. Tests open provisional sessions instead, and the fault suite's own client confirms each, so its sessions have the same term as before.
-  The hostile drill does not confirm those of its floods, since an attack lasts 3 s and a provisional session 15.
+  The hostile drill at first did not, and an independent review found that weaker. It now confirms every session whose ID it is told.
 - **A refused `ca.pem`** travelled in a status as an empty list whose hash was a line number. It is a variant of its own now, converted where it is decoded. The bytes cannot change while release 0.3.0 may read them.
 
 ## Libraries that were proposed

@@ -24,6 +24,7 @@ const RENEWED_SESSIONS: usize = 16;
 const CHURNING_CLIENTS: usize = 32;
 /// How many sessions one frame opens, and how many it closes. A batcher admits this many at once.
 const CHURNED_SESSIONS: u64 = 400;
+const CONFIRMATIONS_IN_A_FRAME: usize = 4096;
 const TAG: Tag = Tag(0);
 
 /// They run in this order. Those whose effects outlast them come last.
@@ -325,7 +326,14 @@ async fn stored_results(attacker: &Attacker) -> Result<()> {
 }
 
 async fn sessions(attacker: &Attacker) -> Result<()> {
-    attacker.flood(&Request::OpenProvisionalSession { tag: TAG }).await
+    let mut pair = attacker.connect_as_client().await?;
+    let opens = full_frame(&codec::encode(&Request::OpenProvisionalSession { tag: TAG }));
+    loop {
+        pair.batcher.send(&opens).await?;
+        for confirmations in Vec::from_iter(pair.confirmations()).chunks(CONFIRMATIONS_IN_A_FRAME) {
+            pair.batcher.send(&encode_all(confirmations)).await?;
+        }
+    }
 }
 
 async fn fill(attacker: &Attacker) -> Result<()> {

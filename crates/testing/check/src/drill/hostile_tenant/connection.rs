@@ -22,8 +22,8 @@ use tokio_rustls::client::TlsStream;
 /// How long to wait for a session before asking for one again.
 const SESSION_RETRY: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 64 << 10;
-/// How many welcomes and session IDs are kept until somebody asks for them. Later ones are dropped.
-const KEPT_RESPONSES: usize = 64;
+/// How many welcomes and session IDs are kept until somebody asks for them. It is more than a table of sessions.
+const KEPT_RESPONSES: usize = 1 << 20;
 
 /// What the cluster did with the requests of one attack.
 #[derive(Debug, Default)]
@@ -119,17 +119,30 @@ impl Pair {
         Ok(Pair { batcher, unbatcher })
     }
 
-    /// Asks for a session until it gets one.
+    /// Asks for a session until it gets one, and confirms it.
     pub async fn open_session(&mut self) -> Result<ClientId> {
         loop {
             self.batcher
                 .send(&codec::encode(&Request::OpenProvisionalSession { tag: Tag(0) }))
                 .await?;
             if let Some(client) = self.unbatcher.next_session().await? {
+                self.batcher.send(&codec::encode(&confirmation(client))).await?;
                 return Ok(client);
             }
         }
     }
+
+    /// The requests that give their whole term to the sessions that have been opened since the last call.
+    pub fn confirmations(&mut self) -> impl Iterator<Item = Request<'static>> {
+        std::iter::from_fn(|| self.unbatcher.responses.try_recv().ok()).filter_map(|it| match it {
+            Kept::Session(client) => Some(confirmation(client)),
+            Kept::Welcome(_) => None,
+        })
+    }
+}
+
+fn confirmation(client: ClientId) -> Request<'static> {
+    Request::ConfirmSession { tag: Tag(0), client }
 }
 
 /// Asks a batcher to send results to the connection that got `welcome`.
