@@ -146,3 +146,29 @@ Writes keep the usual way, since a second path for numbering them is not worth i
 
 **What stands in the way.** Go's profile is now led by cache misses: parking and waking 4,096 goroutines, whose stacks do not fit in a cache, and a map of calls. What it still allocates is the request and the answer that its caller sees.
 Only a call for many paths at once would remove those.
+
+## Measured again, with the caller's CPU
+
+The aims were 500,000 stats a second from Go and 80,000 from Python. `scripts/interfaces.py --seconds 1.5 table -- --shards 2 --lanes 2` at `ced08a5c`, on 32 quiet cores, three times:
+
+| Caller | Thousands of stats a second | The caller's CPU a stat, µs |
+| --- | --- | --- |
+| Rust, 4,096 tasks | 755, 896, 868 | 2.3 to 2.8 |
+| Go, 4,096 goroutines | 365, 372, 376 | 10.9 to 12.5 |
+| Python, batches of 20,000 | 76, 68, 65 | 12.7 to 15.0 |
+| Python, 1,000 tasks | 56, 49, 49 | 18.1 to 21.1 |
+
+The gateway took 3.3 to 4.0 µs. **Both aims were missed in those runs.**
+
+**Python.** Timed one by one with a warm cache, protobuf and asyncio take about 5 µs a call. Most of the rest seems to be memory: a thousand calls in flight, each with its frames and messages, leave the cache, and the
+collector took a fifth of the time. The next figures are of the old and the new client at once, on one core of a busy machine.
+
+| Change | CPU a stat, µs | |
+| --- | --- | --- |
+| Wake tasks 128 at a time, keep answers as bytes, and copy fewer arguments | Tasks: 39 to 43, then 35 to 38. Batches: 25, then 22 to 23 | In the table above. Collections fell from five to two in 1,000 calls |
+| A batch's reads have no coroutines, and join the stream together | Batches: 25 to 26, then 17 to 18. Tasks: no change | Later than the table |
+
+The second would bring batches to over 90,000 by arithmetic, which has not been measured on quiet cores. A task still holds four coroutines. Joining them would write the first attempt's rules twice, and was not tried.
+
+**Go** is unchanged. A stat allocates 364 bytes in five objects, and its profile is flat. Our guess is that calls move through the four streams in convoys, so that the stages' times add up.
+More streams would test that, and a mistake in the script lost the runs that tried them.

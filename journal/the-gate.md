@@ -152,6 +152,13 @@ Two of those only raised the folder's format, a moment after two others had stor
 
 The next is `gateway-exits-late`, at 11.02 s of 11.5. That is two timers of the gateway, of 10 s and 1 s, so it fails only in a stall of half a second. It is unchanged.
 
+## On two cores
+
+The test programs with real processes ran on two cores of a machine whose load was about 100. Those five passed 444 of 445 tests. The rest of the workspace was not run there, and nothing on four cores.
+
+`an_import_that_no_one_shard_could_hold_is_spread_as_it_loads` failed, and its steps failed in 2 of 6 more runs. A replica with one lane is busy while an import fills it, and the planner moved a piece for that load, once leaving shards of 18, 26 and 35 MiB.
+Those runs shared the cores with other tests. The cause is that the replicas price an import as load, and one round of load is enough for a move.
+
 ## Two retired layouts
 
 - **The wire's `OpenSession`** is denied, and its number is reserved. No client of 0.2.0 or 0.3.0 sends it. Tests open provisional sessions instead, and the fault suite's own client confirms each, so its sessions have the same term as before.
