@@ -31,7 +31,8 @@ pub fn for_room(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) 
 }
 
 pub fn for_rate(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) -> Option<Job> {
-    let may_move = facts.history.may_move_for_load(path, facts.now);
+    let is_filling = volume.parts.keys().any(|&it| facts.history.is_filling(it, facts.now));
+    let may_move = !is_filling && facts.history.may_move_for_load(path, facts.now);
     may_move.then(|| best_part(facts, path, volume, shards, Purpose::Rate))?
 }
 

@@ -50,6 +50,8 @@ pub struct History {
     last_round: Option<Instant>,
     /// Each partition's highest recent load, which fades over `keep_own_boundary`.
     peaks: BTreeMap<PartitionId, f32>,
+    /// Each partition's size in the last round, and until when it counts as [filling](Self::is_filling).
+    sizes: BTreeMap<PartitionId, (u64, Instant)>,
     /// The samples of the partitions that have stayed busy since they were taken, with their serial numbers.
     requests: BTreeMap<PartitionId, (u64, Vec<Request>)>,
     /// When each move last failed.
@@ -125,6 +127,7 @@ impl VolumeHistory {
 impl History {
     /// Takes in a view, before decisions are made from it.
     pub fn observe(&mut self, view: &View, limits: &Limits, now: Instant) {
+        self.observe_sizes(view, limits, now);
         let elapsed = self.last_round.replace(now).map_or(Duration::ZERO, |last| now - last);
         let fading = (-elapsed.div_duration_f32(limits.keep_own_boundary)).exp();
         self.peaks.values_mut().for_each(|peak| *peak *= fading);
@@ -153,6 +156,22 @@ impl History {
                 || !volume.trials.allow_moves(now)
                 || !volume.rests_until.is_empty()
         });
+    }
+
+    fn observe_sizes(&mut self, view: &View, limits: &Limits, now: Instant) {
+        let (earlier, is_first) = (take(&mut self.sizes), self.last_round.is_none());
+        for (&partition, &bytes) in &view.sizes {
+            let (before, until) = earlier.get(&partition).copied().unwrap_or((0, now));
+            let has_leapt = !is_first && bytes > before + before / 4;
+            self.sizes
+                .insert(partition, (bytes, if has_leapt { now + limits.settle } else { until }));
+        }
+    }
+
+    /// Whether the partition has lately grown by a quarter in one round, as under an import. Such a load
+    /// soon passes on to the next partition, and a move would only follow it.
+    pub fn is_filling(&self, partition: PartitionId, now: Instant) -> bool {
+        self.sizes.get(&partition).is_some_and(|&(_, until)| now < until)
     }
 
     /// Keeps a view's samples, once decisions have been made from it. A volume is not sampled while

@@ -506,6 +506,19 @@ fn a_busy_part_leaves_a_shard_whose_lanes_have_more_load() {
 }
 
 #[test]
+fn a_volume_that_an_import_is_filling_is_not_moved_for_its_load() {
+    let mut scene = Scene::new();
+    scene.split("/v", &[("", home()), ("m", beside_home(2))]);
+    scene.hold(beside_home(2), MIB, &["/v"]);
+    assert_eq!(scene.after(SECOND), None);
+    scene.hold(beside_home(2), 4 * MIB, &["/v"]);
+    (0..8).for_each(|step| scene.load(beside_home(2 * step), 0.2));
+    assert_eq!(scene.after(SECOND), None);
+    let job = scene.after(Limits::USUAL.settle).expect("the load has stayed");
+    assert_eq!(job.reason, Reason::UnevenShards);
+}
+
+#[test]
 fn the_more_rows_renames_leave_the_less_size_and_room_keep_them() {
     // The rows, the size of each, how full the shards are, and whether they go.
     for (rows, bytes, fill, are_merged) in [
