@@ -8,6 +8,7 @@ use gridlog_flow::{Cost, RetryBudget, Shares};
 use super::admission::{Admission, Resource, Transit};
 use super::fan_in::FanIn;
 use super::home::{Home, Rank};
+use super::writes::least_ping_period;
 use crate::peers::{Distance, OUT_OF_REACH, Pool, State, keeps_up};
 
 use crate::wire::builder::MAX_COPIES_BYTES;
@@ -207,7 +208,8 @@ impl Shards {
             let home = rank.as_ref().map(|rank| Home::new(id, replicas.clone(), rank, links, cx));
             let replicas = match &home {
                 Some(home) => home.pool(cx),
-                None => Pool::new(replicas, links, cx),
+                None => Pool::new(replicas, links, cx)
+                    .pinging_at_most_every(least_ping_period(batchers, cx)),
             };
             shards.resize_with(usize::from(id.0), || None);
             shards.push(Some(Shard::new(replicas, home)));

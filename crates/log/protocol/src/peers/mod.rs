@@ -178,7 +178,8 @@ impl Pool {
             self.own_lateness.add(late);
             self.own_stalls.add(late, cx);
         }
-        if doubtful && !cx.is_crowded() {
+        // Among many peers one is nearly always late, and all would be pinged as if the pool were in use.
+        if doubtful && !cx.is_crowded() && self.peers.len() <= FEW_LINKS {
             self.next_ping = cx.now;
         }
         self.next_ping = self.next_ping.min(self.last_ping + period);
