@@ -65,7 +65,9 @@ impl Beat {
         let in_all = |batches: &[Batch]| batches.iter().map(|it| u64::from(it.width)).sum();
         self.requests += match message {
             Message::Proxy(ToProxy::Submit { batch, .. }) => batch.width.into(),
-            Message::Acceptor(ToAcceptor::Payload { batches, .. })
+            Message::Acceptor(
+                ToAcceptor::Payload { batches, .. } | ToAcceptor::Deposit { batches, .. },
+            )
             | Message::Replica(ToReplica::Payload { batches, .. }) => in_all(batches),
             Message::Acceptor(ToAcceptor::Accept { vote, .. }) => match &vote.value.body {
                 Body::Batches(batches) => in_all(batches),

@@ -41,6 +41,8 @@ pub enum Note {
     /// Times that a link began to lose or delay large messages while it carried pings.
     LinksLagged,
     PayloadsRequeued,
+    PayloadsDeposited,
+    DepositsLapsed,
     // Acceptor
     VotesCast,
     MessagesFenced,

@@ -62,6 +62,12 @@ impl Rendezvous {
         None
     }
 
+    /// When the payload came, if it is waiting for its assignment.
+    pub fn arrival_of(&self, id: PayloadId) -> Option<Time> {
+        let waiting = self.waiting.get(&id).filter(|(_, it)| matches!(it, Part::Payload(_)));
+        waiting.map(|&(since, _)| since)
+    }
+
     /// The proxy of each payload that is waiting for its assignment, in order and with repeats.
     pub fn proxies_of_payloads(&self) -> impl Iterator<Item = NodeId> {
         let payloads = self.waiting.iter().filter(|(_, (_, it))| matches!(it, Part::Payload(_)));

@@ -59,7 +59,7 @@ pub enum Topic {
     Checkpointed,
     Payload,
     Assign,
-    /// Votes that go straight to replicas, or to the leader.
+    /// Votes that go straight to replicas, or to the leader, and reports of deposits.
     Announcement,
 }
 
@@ -81,12 +81,11 @@ impl Topic {
             | Message::Replica(ToReplica::Chosen { .. }) => Topic::Chosen,
             Message::Found(..) => Topic::Found,
             Message::Leader(ToLeader::Checkpointed { .. }) => Topic::Checkpointed,
-            Message::Acceptor(ToAcceptor::Payload { .. })
+            Message::Acceptor(ToAcceptor::Payload { .. } | ToAcceptor::Deposit { .. })
             | Message::Replica(ToReplica::Payload { .. }) => Topic::Payload,
             Message::Acceptor(ToAcceptor::Assign { .. }) => Topic::Assign,
-            Message::Replica(ToReplica::Voted { .. }) | Message::Leader(ToLeader::Voted(_)) => {
-                Topic::Announcement
-            }
+            Message::Replica(ToReplica::Voted { .. })
+            | Message::Leader(ToLeader::Voted(_) | ToLeader::Deposited(_)) => Topic::Announcement,
             Message::FanOut(FanOut::Forward { news, .. }) => {
                 return Topic::of(&Message::Replica(news.for_shards(|_| false)));
             }

@@ -23,6 +23,7 @@ mod stopping;
 mod vouching;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use self::catch_up::{CatchUp, Goal, Outcome};
 use self::enrolment::Enrolment;
@@ -94,6 +95,8 @@ pub(crate) struct Acceptor {
     early: Rendezvous,
     late: LateProposals,
     announcements: Pace,
+    /// How long payloads have lately waited here for their assignments.
+    assignment_wait: Duration,
     /// The votes that it has announced and the leader may not know of, with the time of each announcement.
     uncommitted: VecDeque<(Time, Assignment)>,
 }
@@ -128,6 +131,7 @@ impl Acceptor {
             late: LateProposals::default(),
             stopping: Stopping::default(),
             announcements: Pace::default(),
+            assignment_wait: Duration::ZERO,
             uncommitted: VecDeque::new(),
         };
         match word {
@@ -152,6 +156,9 @@ impl Acceptor {
             ToAcceptor::Verified { ballot, ticket } => self.on_verified(ballot, ticket, cx),
             ToAcceptor::Payload { ticket, batches } => {
                 self.on_payload(PayloadId { proxy: from, ticket }, batches, cx);
+            }
+            ToAcceptor::Deposit { ticket, batches } => {
+                self.on_deposit(PayloadId { proxy: from, ticket }, batches, cx);
             }
             ToAcceptor::Assign { assignment, progress } => {
                 self.on_progress(progress, cx);

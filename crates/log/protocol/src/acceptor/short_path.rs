@@ -10,8 +10,10 @@ use crate::wire::value::Batch;
 use crate::wire::vote::Vote;
 use crate::{Context, LogFormat, timeouts};
 
-/// For payloads that wait for their slots. A proxy has one of them, unless its asks go unanswered.
-const MAX_WAITING_BYTES: usize = 16 << 20;
+/// For payloads that wait for their slots. A proxy has at most a window of them, unless it gets no slots.
+const MAX_WAITING_BYTES: usize = 32 << 20;
+/// The mean wait for an assignment is over about so many slots.
+const WAIT_MEMORY: u32 = 16;
 
 impl Acceptor {
     pub(super) fn on_payload(&mut self, id: PayloadId, batches: Vec<Batch>, cx: &mut Context) {
@@ -21,7 +23,21 @@ impl Acceptor {
         }
     }
 
+    /// Asks for the payload's slot in its proxy's place, if this acceptor could vote for it at once.
+    pub(super) fn on_deposit(&mut self, id: PayloadId, batches: Vec<Batch>, cx: &mut Context) {
+        self.on_payload(id, batches, cx);
+        let can_vote = self.early.arrival_of(id).is_some()
+            && !self.ledger.is_congested()
+            && !self.space.is_full;
+        if let Some(ballot) = self.voter_in().filter(|_| can_vote) {
+            cx.send(ballot.leader, Message::Leader(ToLeader::Deposited(id)));
+        }
+    }
+
     pub(super) fn on_assignment(&mut self, assignment: Assignment, cx: &mut Context) {
+        let wait = self.early.arrival_of(assignment.payload).map(|at| cx.now.since(at));
+        let wait = wait.unwrap_or_default().min(timeouts::longest_pause_for_network(cx) * 2);
+        self.assignment_wait = (self.assignment_wait * (WAIT_MEMORY - 1) + wait) / WAIT_MEMORY;
         if let Some(vote) = self.early.on_assignment(assignment, MAX_WAITING_BYTES, cx) {
             self.vote_as_assigned(assignment, vote, cx);
         }
@@ -54,6 +70,8 @@ impl Acceptor {
         let committed = self.ledger.progress().committed;
         let messages = cx.tell_replicas(&ToReplica::Voted { votes, committed });
         self.announcements.spend(messages, Duration::ZERO, cx);
+        // Where a crossing takes long anyway, packets are dear and a longer pause adds little.
+        self.announcements.pay_on_network(messages, self.assignment_wait, cx);
     }
 
     /// Tells the leader of the announced votes once one of them is late to be committed. The leader

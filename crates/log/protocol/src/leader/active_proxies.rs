@@ -14,8 +14,8 @@ use crate::timeouts::{self, ACTIVE_PROXIES};
 use crate::wire::message::{Message, ToProxy};
 use crate::{Context, NodeId, Note, Role, Time};
 
-/// What one proxy is asked to send, to acceptors and replicas together.
-const BYTES_PER_SECOND_EACH: u64 = 100_000_000;
+/// What one proxy is asked to send, to acceptors and replicas together. By default that is 100 MB a second.
+const QUANTA_PER_SECOND_EACH: u64 = 1200;
 /// Each batcher pings its proxies and sends them batches, however light its load.
 pub(crate) const BATCHERS_PER_PROXY: usize = 32;
 /// A spare replaces an active proxy that is usually later by a quarter, and by this much more. Load
@@ -66,7 +66,8 @@ impl ActiveProxies {
     fn choose(&self, mut candidates: Vec<(Duration, NodeId)>, cx: &Context) -> Vec<NodeId> {
         let load = candidates.iter().filter_map(|(_, id)| self.bytes_per_second.get(id)).sum();
         let for_links = cx.membership.with_role(Role::Batcher).count().div_ceil(BATCHERS_PER_PROXY);
-        let needed = |load: u64| for_links.max(load.div_ceil(BYTES_PER_SECOND_EACH) as usize);
+        let each = cx.settings.quantum_bytes() as u64 * QUANTA_PER_SECOND_EACH;
+        let needed = |load: u64| for_links.max(load.div_ceil(each) as usize);
         // A proxy is kept until the others would have a fifth of their capacity left without it.
         let count = self.active.len().clamp(needed(load), needed(load + load / 4));
         candidates.sort_by_key(|&(delay, id)| match self.active.contains(&id) {

@@ -75,6 +75,8 @@ impl Leader {
             }
             _ => (given.confirmed + timeout + grace).min(self.stuck_at(given, cx)),
         };
+        // A deposit's votes come whatever its proxy does, and a new ballot would need the same acceptors.
+        let deadline = deadline.max(given.at + timeout * 3 * given.is_deposited.into());
         if cx.due(deadline) && self.election.is_none() {
             cx.note(Note::SlotsOverdue);
             self.stand(Motive::Hole, cx);

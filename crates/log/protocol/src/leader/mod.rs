@@ -5,6 +5,7 @@
 
 mod active_proxies;
 mod change;
+mod deposits;
 mod election;
 mod flags;
 mod full_log;
@@ -27,6 +28,7 @@ use std::time::Duration;
 use self::active_proxies::ActiveProxies;
 pub(crate) use self::active_proxies::BATCHERS_PER_PROXY;
 use self::change::{Asker, Change, Copied, Step};
+use self::deposits::Deposits;
 use self::healer::Healer;
 use self::holes::SlowBallots;
 use self::office::{Election, Motive};
@@ -75,6 +77,7 @@ pub(crate) struct Leader {
     chosen: BTreeSet<Slot>,
     /// The latest ask from each proxy, and whether it is still to be granted.
     asks: BTreeMap<NodeId, (Ask, bool)>,
+    deposits: Deposits,
     /// A read is waiting for this slot.
     wanted: Slot,
     proxies: Pool,
@@ -118,6 +121,7 @@ impl Leader {
             progress: Progress::default(),
             chosen: BTreeSet::new(),
             asks: BTreeMap::new(),
+            deposits: Deposits::default(),
             wanted: Slot::default(),
             proxies: all_proxies(cx),
             disks: Duration::ZERO,
@@ -139,7 +143,13 @@ impl Leader {
 
     pub fn on_message(&mut self, from: NodeId, message: ToLeader, cx: &mut Context) {
         match message {
-            ToLeader::Ask { ticket, column } => self.on_ask(from, Ask { ticket, column }),
+            ToLeader::Ask { ticket, column } => {
+                self.on_ask(from, Ask { ticket, column, is_deposited: false })
+            }
+            ToLeader::Deposited(payload) if self.term.is_some() => {
+                self.deposits.on_deposited(from, payload, cx)
+            }
+            ToLeader::Deposited(_) => {}
             ToLeader::Chosen { ballot, slot } => self.on_chosen(ballot, slot, cx),
             ToLeader::Voted(votes) => votes.iter().for_each(|vote| self.on_voted(from, vote, cx)),
             ToLeader::AlreadyCommitted { ballot, slot } => {
@@ -224,6 +234,7 @@ impl Leader {
         // A second slot for the same ticket would be refused, and so become a hole.
         if self.asks.get(&proxy).is_none_or(|&(last, _)| last.ticket != ask.ticket) {
             self.asks.insert(proxy, (ask, true));
+            self.deposits.abandon(|it| it == proxy);
         }
     }
 
@@ -329,6 +340,7 @@ impl Leader {
         (self.term, self.election, self.proxies) = (None, None, all_proxies(cx));
         self.chosen.clear();
         self.asks.clear();
+        self.deposits = Deposits::default();
         (self.reaches, self.acceptors) = (Reaches::default(), all_acceptors(cx));
         if !cx.membership.has_role(cx.me, Role::Leader) {
             let mut standbys = self.watch.standbys(cx).into_iter();
@@ -399,8 +411,14 @@ impl Leader {
         if self.change.as_ref().is_some_and(Change::pauses_log) {
             return;
         }
-        // Every slot holds up all that follow, so a proxy that lags the others gets none. But if no
-        // other asks, it may be the only one that the batchers reach.
+        while term.has_room()
+            && let Some((proxy, ask)) = self.deposits.pop(cx)
+        {
+            self.passed_over_since = None;
+            term.grant(proxy, ask, self.progress, cx);
+        }
+        // Any other slot holds up all that follow for its proxy, so one that lags the others gets none. But
+        // if no other asks, it may be the only one that the batchers reach.
         for (&proxy, (ask, open)) in self.asks.iter_mut().filter(|(_, (_, open))| *open) {
             let is_fit = self.proxies.is_fit(proxy, cx);
             self.passed_over_since = self.passed_over_since.or(Some(cx.now)).filter(|_| !is_fit);

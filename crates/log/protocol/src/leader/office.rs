@@ -390,6 +390,7 @@ impl Leader {
         self.chosen = self.chosen.split_off(&self.progress.committed.next());
         // The last leader may have answered these, and a proxy takes only one slot for an ask.
         self.asks.values_mut().for_each(|(_, open)| *open = false);
+        self.deposits.abandon(|_| true);
         self.term = Some(Term::new(*won, self.progress.committed, &self.chosen, cx));
 
         for proxy in cx.membership.clone().with_role(Role::Proxy) {

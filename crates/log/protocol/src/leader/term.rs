@@ -64,6 +64,8 @@ pub(super) struct Ask {
     pub ticket: Ticket,
     /// Where it has already sent the payload.
     pub column: Option<usize>,
+    /// Whether a write quorum there has said that it has the payload.
+    pub is_deposited: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -72,6 +74,8 @@ pub(super) struct Given {
     pub at: Time,
     /// Only a slot that was granted for an ask has one.
     assignment: Option<Assignment>,
+    /// Whether its payload was at a write quorum before it was given out, so that it needs no proxy.
+    pub is_deposited: bool,
     /// When word last came that the proxy has it in hand, or may have by now.
     pub confirmed: Time,
     /// When the proxy last said that the value was still crossing a slow link.
@@ -320,7 +324,8 @@ impl Term {
         for &acceptor in column.into_iter().flatten() {
             cx.send(acceptor, Message::Acceptor(ToAcceptor::Assign { assignment, progress }));
         }
-        self.give(slot, proxy, ToProxy::Grant { ticket, slot, stamp, progress }, cx);
+        let given = self.give(slot, proxy, ToProxy::Grant { ticket, slot, stamp, progress }, cx);
+        (given.assignment, given.is_deposited) = (Some(assignment), ask.is_deposited);
     }
 
     /// A no-op that carries the time.
@@ -345,18 +350,17 @@ impl Term {
         self.give(vote.slot, proxy, ToProxy::Propose { vote, progress }, cx);
     }
 
-    fn give(&mut self, slot: Slot, proxy: NodeId, order: ToProxy, cx: &mut Context) {
-        let assignment = match order {
-            ToProxy::Grant { ticket, stamp, .. } => {
-                Some(Assignment { payload: PayloadId { proxy, ticket }, slot, stamp })
-            }
-            _ => None,
-        };
-        let given = Given { proxy, at: cx.now, assignment, confirmed: cx.now, in_transit: None };
-        let earlier = self.in_flight.insert(slot, given);
-        assert!(earlier.is_none(), "slot {slot} was given out twice in one ballot");
+    fn give(&mut self, slot: Slot, proxy: NodeId, order: ToProxy, cx: &mut Context) -> &mut Given {
+        assert!(
+            !self.in_flight.contains_key(&slot),
+            "slot {slot} was given out twice in one ballot"
+        );
         (self.last, self.last_given_at) = (self.last.max(slot), cx.now);
         cx.send(proxy, Message::Proxy(order));
+        let (at, confirmed) = (cx.now, cx.now);
+        let given =
+            Given { proxy, at, assignment: None, is_deposited: false, confirmed, in_transit: None };
+        self.in_flight.entry(slot).or_insert(given)
     }
 
     fn stamp(&self, clock: Option<Time>, cx: &Context) -> Stamp {

@@ -99,6 +99,11 @@ impl Columns {
         !State::is_up(self.delay(column, cx))
     }
 
+    /// Whether it is not far behind the best column.
+    pub fn is_fit(&self, column: usize, cx: &Context) -> bool {
+        peers::is_fit(self.delay(column, cx), self.quickest(cx), cx)
+    }
+
     /// Whether no column has a write quorum with room on its disks.
     pub fn are_full(&self, cx: &Context) -> bool {
         matches!(State::of(self.quickest(cx)), State::Full | State::OutOfReach)

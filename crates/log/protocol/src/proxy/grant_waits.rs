@@ -25,8 +25,20 @@ impl GrantWaits {
     pub fn on_grant(&mut self, cx: &Context) {
         let wait = self.since.take().map(|since| cx.now.since(since));
         if let Some(wait) = wait.filter(|&wait| wait <= cx.patience()) {
-            self.mean = (self.mean * (MEMORY - 1) + wait) / MEMORY;
+            self.add(wait);
         }
+    }
+
+    /// A deposit that is not `light` has also waited for its own bytes. A window that allowed for that would
+    /// grow with its own queue, so such a wait can only lower the mean.
+    pub fn on_deposit_granted(&mut self, wait: Duration, is_light: bool, cx: &Context) {
+        if wait <= if is_light { cx.patience() } else { self.mean } {
+            self.add(wait);
+        }
+    }
+
+    fn add(&mut self, wait: Duration) {
+        self.mean = (self.mean * (MEMORY - 1) + wait) / MEMORY;
     }
 
     pub fn mean(&self) -> Duration {

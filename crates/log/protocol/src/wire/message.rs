@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
 
-use super::assignment::Assignment;
+use super::assignment::{Assignment, PayloadId};
 use super::catch_up::{Answer, Question};
 use super::fan_out::FanOut;
 use super::grant::{Grant, Unfinished, Usage};
@@ -141,6 +141,7 @@ impl Message {
                         | ToLeader::Promise { .. }
                         | ToLeader::Inherited { .. }
                         | ToLeader::Voted(_)
+                        | ToLeader::Deposited(_)
                 )
         )
     }
@@ -176,7 +177,12 @@ impl Message {
         match self {
             Message::Proxy(message) => matches!(message, ToProxy::Submit { .. }),
             Message::Acceptor(message) => {
-                matches!(message, ToAcceptor::Accept { .. } | ToAcceptor::Payload { .. })
+                matches!(
+                    message,
+                    ToAcceptor::Accept { .. }
+                        | ToAcceptor::Payload { .. }
+                        | ToAcceptor::Deposit { .. }
+                )
             }
             Message::Found(_, Found::Votes { .. }) => true,
             Message::Found(asker, Found::Listing(_)) => asker.gets_bulky_listings(),
@@ -318,6 +324,8 @@ pub enum ToLeader {
     /// From an acceptor, since format 6: these votes of the short path are on its disk, and it has
     /// waited in vain to hear that they are committed.
     Voted(Vec<Assignment>),
+    /// From a voter that was sent [`ToAcceptor::Deposit`]: it has that payload, and could vote for it.
+    Deposited(PayloadId),
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.
@@ -426,7 +434,7 @@ pub enum ToProxy {
     /// From an acceptor, once the vote is on disk. It tells the replicas too.
     Voted(Assignment),
     /// From a replica that cannot count enough votes: say which of your payloads are chosen in slots
-    /// after this one, now and for a while.
+    /// after this one. If the next slot is among them, go on doing so for a while.
     Confirm { after: Slot },
     /// From a replica that has submitted large votes: what they cost each tenant.
     Surcharges(Vec<(Principal, Cost)>),
@@ -479,6 +487,8 @@ pub enum ToAcceptor {
     /// Since format 5, asks for whole votes that another acceptor has listed. The answer leaves out
     /// those that this one has not checked since it started.
     FetchChecked { asker: Role, ticket: Ticket, slots: Vec<Slot> },
+    /// From a proxy, since format 6: a `Payload` for which it will not ask. Tell the leader that it is here.
+    Deposit { ticket: Ticket, batches: Vec<Batch> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

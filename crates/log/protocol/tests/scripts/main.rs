@@ -5,6 +5,7 @@ mod bad_links;
 mod busy_log;
 mod copies;
 mod cut_links;
+mod deposits;
 mod disks;
 mod fencing;
 mod flags;

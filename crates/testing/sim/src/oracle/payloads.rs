@@ -21,9 +21,9 @@ impl Payloads {
     pub fn on_send(&mut self, from: NodeId, to: NodeId, message: &Message, log: &Log) -> Verdict {
         let named = |&ticket| PayloadId { proxy: from, ticket };
         match message {
-            Message::Acceptor(ToAcceptor::Payload { ticket, batches }) => {
-                self.on_content(named(ticket), None, batches)
-            }
+            Message::Acceptor(
+                ToAcceptor::Payload { ticket, batches } | ToAcceptor::Deposit { ticket, batches },
+            ) => self.on_content(named(ticket), None, batches),
             Message::Replica(ToReplica::Payload { ticket, batches }) => {
                 self.on_content(named(ticket), Some(log.shard_of(to)), batches)
             }
