@@ -118,6 +118,12 @@ pub fn census(nodes: usize, loaded: bool) -> Result<Census, Violation> {
 impl Census {
     /// Runs a world that keeps its [`Traffic`] for `span`, and counts what happens meanwhile.
     pub(crate) fn take(world: &mut World, span: Duration) -> Result<Census, Violation> {
+        Census::begin(world);
+        world.run_until(world.env.now + span)?;
+        Ok(Census::end(world, span))
+    }
+
+    pub(crate) fn begin(world: &mut World) {
         let traffic = world.env.traffic.as_mut().expect("this world keeps its traffic");
         traffic.kinds.clear();
         traffic.nodes.values_mut().for_each(|node| (node.messages, node.bytes) = (0, 0));
@@ -125,8 +131,10 @@ impl Census {
             service.meter.busy.clear();
             service.processors.iter_mut().for_each(|it| it.busy = Duration::ZERO);
         }
-        world.run_until(world.env.now + span)?;
+    }
 
+    /// What has happened in the `span` since it began.
+    pub(crate) fn end(world: &World, span: Duration) -> Census {
         let env = &world.env;
         let per_second = |count: u64| (count as f64 / span.as_secs_f64()) as u64;
         let cores_of = |node| {
@@ -148,7 +156,7 @@ impl Census {
             most.cores = most.cores.max(cores_of(id));
         }
         // Each message and each link was counted at both of its ends.
-        Ok(Census {
+        Census {
             roles,
             kinds,
             messages_per_second: per_second(nodes.values().map(|it| it.messages).sum::<u64>() / 2),
@@ -157,7 +165,7 @@ impl Census {
                 Some(processors) => processors.busy.div_duration_f64(span),
                 None => nodes.keys().copied().map(cores_of).sum(),
             },
-        })
+        }
     }
 }
 

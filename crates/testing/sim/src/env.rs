@@ -225,10 +225,13 @@ impl Env {
         message: &Message,
         bytes: usize,
     ) -> Option<Time> {
-        let Some(Service { costs, links, meter, .. }) = &mut self.service else {
+        let Some(Service { costs, links, meter, uplinks, .. }) = &mut self.service else {
             return Some(self.now);
         };
         meter.on_sent(bytes);
+        if let Some(uplinks) = uplinks {
+            return Some(uplinks.transmit(from, to, message, self.now));
+        }
         if !message.is_bulky() {
             return Some(self.now);
         }

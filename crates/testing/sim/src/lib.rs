@@ -66,11 +66,11 @@ pub use rolling::simulate_rolling_upgrade;
 pub use scripts::simulate_archive;
 pub use servers::simulate_servers;
 pub use service::{
-    Conditions, Growth, Size, Summary, measure_growth, measure_heaps, simulate_absent_replica,
-    simulate_catching_up, simulate_collapse, simulate_drill, simulate_service,
-    simulate_severe_hosts, simulate_severe_leader, simulate_stalls_in_overload,
-    simulate_starvation, simulate_starved_leader, simulate_starved_leader_in_overload,
-    simulate_storm,
+    Conditions, Fleet, FleetFigures, Growth, Size, Summary, measure_fleet, measure_growth,
+    measure_heaps, simulate_absent_replica, simulate_catching_up, simulate_collapse,
+    simulate_drill, simulate_service, simulate_severe_hosts, simulate_severe_leader,
+    simulate_stalls_in_overload, simulate_starvation, simulate_starved_leader,
+    simulate_starved_leader_in_overload, simulate_storm,
 };
 pub use stutter::{Stutter, simulate_stutter};
 pub use tree::simulate_tree;

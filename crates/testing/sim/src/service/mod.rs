@@ -10,6 +10,7 @@
 
 mod costs;
 mod faults;
+mod fleet;
 mod frontends;
 mod growth;
 mod heaps;
@@ -21,6 +22,7 @@ mod stalls;
 mod starvation;
 mod traffic;
 mod trial;
+mod uplinks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,6 +33,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub use self::costs::{Costs, Links};
+pub use self::fleet::{Fleet, FleetFigures, measure_fleet};
 use self::frontends::Offer;
 pub use self::growth::{Conditions, Growth, Size, measure_growth};
 pub use self::heaps::measure_heaps;
@@ -47,6 +50,7 @@ pub use self::starvation::{
 };
 pub use self::traffic::operate;
 use self::trial::{SECOND, Trial};
+use self::uplinks::Uplinks;
 use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::{Scenario, enrol, pick, unstaffed};
 use crate::scripts::ScriptKind;
@@ -65,6 +69,8 @@ pub struct Service {
     /// Without these, each thread has a core of its own.
     pub processors: Option<Processors>,
     pub rough_network: Option<RoughNetwork>,
+    /// With these, the nodes of one machine share its way out, and links have no limits of their own.
+    pub uplinks: Option<Uplinks>,
     pub starved: BTreeMap<NodeId, Starvation>,
     /// The frontends beside each of these sidecars are stalled until then, as their host is.
     thaws: BTreeMap<NodeId, Time>,

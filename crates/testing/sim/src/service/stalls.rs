@@ -32,18 +32,18 @@ const CALM_FRONTENDS: std::ops::Range<usize> = 1..SIDECARS;
 /// A host loses a `share` of its time. The lengths of its stalls are log-uniform between the two
 /// bounds, and the gaps are exponential.
 #[derive(Clone, Copy)]
-struct Climate {
-    share: f64,
-    stalls_ms: [f64; 2],
+pub(super) struct Climate {
+    pub share: f64,
+    pub stalls_ms: [f64; 2],
 }
 
 impl Climate {
-    fn stall(self, rng: &mut SmallRng) -> Duration {
+    pub fn stall(self, rng: &mut SmallRng) -> Duration {
         let [least, most] = self.stalls_ms;
         Duration::from_secs_f64(least * (most / least).powf(rng.random()) / 1e3)
     }
 
-    fn gap(self, rng: &mut SmallRng) -> Duration {
+    pub fn gap(self, rng: &mut SmallRng) -> Duration {
         let [least, most] = self.stalls_ms;
         let mean_ms = (most - least) / (most / least).ln() * (1.0 - self.share) / self.share;
         Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() * mean_ms / 1e3)
