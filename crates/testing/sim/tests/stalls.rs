@@ -1,9 +1,10 @@
 //! The simulator as a test, with every host stalling at random.
 
 use std::thread;
+use std::time::Duration;
 
 use gridlog_sim::{
-    Campaign, Failed, Promise, Simulation, run_seeds, simulate_severe_hosts,
+    Campaign, Failed, Fleet, Promise, Simulation, measure_fleet, run_seeds, simulate_severe_hosts,
     simulate_severe_leader, simulate_stalls_in_overload, simulate_storm,
 };
 
@@ -46,4 +47,16 @@ fn an_overload_of_stalling_hosts_is_refused_and_not_queued() {
         "{campaign}"
     );
     assert!(campaign.failed.len() <= 2, "{campaign}");
+}
+
+/// When slots were given out before their payloads had left, such reads took about 80 ms.
+#[test]
+fn reads_do_not_wait_for_the_payloads_on_nearly_full_links() {
+    let (rate, write_bytes, megabytes_per_second) = (3_900_000, 110, 800);
+    let (proxies, calm, seconds, seed) = (None, false, 2, 0);
+    let fleet = Fleet { rate, write_bytes, megabytes_per_second, proxies, calm, seconds, seed };
+    let figures = measure_fleet(fleet).expect("no promise is broken");
+    assert!(figures.uplinks[0] > 0.6, "the links are not nearly full: {figures}");
+    assert_eq!(figures.writes.failed + figures.reads.failed, 0, "{figures}");
+    assert!(figures.reads.p50 < Duration::from_millis(20), "{figures}");
 }
