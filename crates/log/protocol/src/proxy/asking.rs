@@ -91,7 +91,7 @@ impl Proxy {
         if is_too_large || bytes > self.window_bytes(cx) || self.columns.are_lagging(cx) {
             return None;
         }
-        let SentAhead { batches, orders, .. } = self.payload_for(ticket, cx);
+        let SentAhead { batches, orders, .. } = self.payload_for(ticket, cx).packed(cx);
         self.count_loads();
         let column = self.columns.next(None, cx);
         let for_replicas = ToReplica::Payload { ticket, batches: batches.clone() };
