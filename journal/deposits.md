@@ -26,6 +26,7 @@ Scalog and Narwhal also order only what is already stored. Here nothing is store
 | One replica passes each part on to its two peers | The proxy would send four copies and not six. But each slot would wait for the worst of ten more hosts. More proxies, on the replicas' machines, spread the bytes with no new hop |
 
 **The window must not follow a deposit's wait.** It allows for the wait for a grant, but a deposit also waits for its own bytes, and that would feed itself up to the limit of 15 MB. Only a light deposit can raise the mean.
+Our first pause between deposits got into the window all the same, by way of the pace. Nine of 200 seeds of `--service`, all with thin links, then lost up to two fifths of their capacity.
 
 **A slot that was deposited is given three times as long** before it counts as a hole. Its votes come whatever its proxy does, and a new ballot would need the same acceptors.
 

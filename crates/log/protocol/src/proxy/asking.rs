@@ -24,7 +24,10 @@ impl Proxy {
     pub(super) fn ask(&mut self, cx: &mut Context) {
         let is_ready = self.pace.is_ready(cx)
             || self.has_transaction_votes && self.pace.is_ready_for_urgent(cx);
-        if !is_ready || self.deposits.is_full() || self.ask_again.is_some_and(|at| !cx.due(at)) {
+        if !is_ready
+            || self.must_wait_for_deposits(cx)
+            || self.ask_again.is_some_and(|at| !cx.due(at))
+        {
             return;
         }
         if self.repeat_ask(cx) {
@@ -70,11 +73,15 @@ impl Proxy {
         self.pace.spend_on_fan_in(2 * self.activity.active_count().min(most), cx);
         // On slow disks, the rounds that it may have would otherwise all begin at once.
         self.pace.pause_for(self.light_round(cx) * 2 / self.most_rounds(cx) as u32, cx);
-        // Each slot costs every replica four messages. So where crossings are slow, deposits follow each
-        // other no faster than asks would, unless a whole slot is waiting.
-        if !self.deposits.is_empty() && bytes < self.full_slot_bytes(cx) {
-            self.pace.pause_for(self.deposits.mean_wait(), cx);
-        }
+    }
+
+    /// Each slot costs every replica four messages. So where crossings are slow, deposits follow each other
+    /// no faster than asks would, unless a whole slot is waiting. This is no part of the `pace`, since the
+    /// window follows that, and would grow with its own queue.
+    fn must_wait_for_deposits(&self, cx: &mut Context) -> bool {
+        let unsent = self.unsent().map(Submission::size_bytes);
+        self.deposits.is_full()
+            || !self.deposits.is_next_due(cx) && unsent.sum::<usize>() < self.full_slot_bytes(cx)
     }
 
     /// Sends what the ask with this `ticket` is for to a column and to the replicas, if that is

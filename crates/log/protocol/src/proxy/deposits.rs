@@ -23,6 +23,7 @@ const MEMORY: u32 = 8;
 pub(super) struct Deposits {
     /// Those that wait for their slots, oldest first. Their batches go in no other payload meanwhile.
     open: VecDeque<Deposit>,
+    /// How long one has lately waited for its slot.
     mean_wait: Duration,
     /// Until then the proxy asks for its slots itself, since the acceptors' reports did not get one.
     suspended_until: Time,
@@ -70,9 +71,9 @@ impl Deposits {
         self.open.iter().map(|it| (it.column, it.bytes))
     }
 
-    /// How long a deposit has lately waited for its slot.
-    pub fn mean_wait(&self) -> Duration {
-        self.mean_wait
+    /// Whether the last has its slot, or has waited for as long as that usually takes.
+    pub fn is_next_due(&self, cx: &mut Context) -> bool {
+        self.open.back().is_none_or(|last| cx.due(last.sent + self.mean_wait))
     }
 
     /// Call this once the payload has been sent.
