@@ -63,6 +63,8 @@ The fourth row is three changes, which we did not measure apart:
 - Twice that pause saved another 5% of the messages, and cost up to 1 ms.
 - With 25 µs a message at both ends, every variant collapsed, and two fifths of the messages were pings. Real tunnels get cheaper for each packet as they fill, which the model lacks.
 
+An independent review found that deposits which never got a slot stayed at their proxy until 64 had gathered, which could be 256 MiB. They are now bounded by bytes too.
+
 ## What stands in the way
 
 - A stalled leader, or two stalled acceptors of one column, still stop everything. The calm hosts' p99 of about 60 ms is mostly their own stalls and those, we think, and we did not trace it.

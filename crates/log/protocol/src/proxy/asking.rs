@@ -15,6 +15,7 @@ use crate::wire::value::Batch;
 use crate::{Context, LogFormat, Note, Ticket};
 
 const MAX_OPEN_ASKS: usize = 64;
+const MAX_ASKED_BYTES: usize = 16 << 20;
 /// In a large cluster a proxy pauses for no more active proxies than this, since relays merge their slots.
 const MOST_COUNTED_PROXIES: usize = 7;
 /// More than this spends its time on the wire, and not in crossings, so an ask would overtake it by far.
@@ -51,13 +52,22 @@ impl Proxy {
             self.grant_waits.on_ask(cx);
             cx.every(self.ask_again.insert(cx.now), request_resend(cx));
         }
-        if self.asks.len() == MAX_OPEN_ASKS {
-            self.asks.pop_front();
-        }
-        let bytes = sent_ahead.iter().flat_map(|it| &it.batches).map(Batch::size_bytes).sum();
+        self.forget_old_asks();
+        let bytes = size_bytes(&sent_ahead);
         self.asks.push_back((ticket, sent_ahead));
         self.has_transaction_votes = false;
         self.pause_after(bytes, cx);
+    }
+
+    /// Asks that are never granted would otherwise keep their payloads for good.
+    fn forget_old_asks(&mut self) {
+        let mut bytes: usize = self.asks.iter().map(|(_, sent)| size_bytes(sent)).sum();
+        while (self.asks.len() >= MAX_OPEN_ASKS || bytes > MAX_ASKED_BYTES)
+            && let Some((_, sent)) =
+                self.asks.pop_front_if(|(ticket, _)| !self.deposits.is_open(*ticket))
+        {
+            bytes -= size_bytes(&sent);
+        }
     }
 
     fn pause_after(&mut self, bytes: usize, cx: &mut Context) {
@@ -150,6 +160,10 @@ impl Proxy {
     }
 }
 
+fn size_bytes(sent_ahead: &Option<SentAhead>) -> usize {
+    sent_ahead.iter().flat_map(|it| &it.batches).map(Batch::size_bytes).sum()
+}
+
 fn tell_column(column: usize, payload: ToAcceptor, cx: &mut Context) {
     for &acceptor in &cx.membership.clone().grid.columns[column] {
         cx.send(acceptor, Message::Acceptor(payload.clone()));
@@ -158,4 +172,22 @@ fn tell_column(column: usize, payload: ToAcceptor, cx: &mut Context) {
 
 fn most_bytes_beside_an_ask(cx: &Context) -> usize {
     cx.settings.quantum_bytes() * MOST_QUANTA_BESIDE_AN_ASK
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::two_proxies;
+
+    #[test]
+    fn payloads_that_never_get_a_slot_take_bounded_memory() {
+        let mut proxy = Proxy::new(&two_proxies());
+        let batch = Batch { broadcast: vec![0; 4 << 20].into(), ..Batch::default() };
+        for ticket in (0..100).map(Ticket) {
+            proxy.forget_old_asks();
+            let sent = SentAhead { batches: vec![batch.clone()], orders: Vec::new(), route: None };
+            proxy.asks.push_back((ticket, Some(sent)));
+        }
+        assert_eq!(Vec::from_iter(proxy.asks.iter().map(|it| it.0.0)), [96, 97, 98, 99]);
+    }
 }
