@@ -33,6 +33,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Cases that checked nothing](cases-that-checked-nothing.md), since they passed on either verdict
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Going round slow machines](slow-machines.md): spare proxy leaders paid, and second answers mostly did not
+- [A shard that lags](a-lagging-shard.md) slows its own writes before it fills the log
 - [Deposits](deposits.md): a slot only once a write quorum has the payload, and fewer packets
 - [Hosts that stall](stalling-hosts.md): windows that allow for stalls, late votes to the leader, and one lap of handovers
 - [Batches size themselves by who must receive them](fan-in.md)

@@ -95,7 +95,9 @@ An independent review found three faults by reading. A slot had no bound but the
 And one with a bad link could stay for those 15 s, which is now 3 s if its delay is over 300 ms.
 Another found that a repeated ask was dead time if the leader had answered it already: after one lost grant the next write waited 499 ms, and not 49. An ask is now repeated only while the leader is silent.
 
-## A shard that lags: a design, not built
+## A shard that lags: a first design
+
+[A simpler one](a-lagging-shard.md) was built.
 
 If two of a shard's three replicas fall behind, the third still serves, and the batchers follow it. Trimming needs two, so the log grows until it is full, and then every shard stops. That shard's writes should be slowed first.
 

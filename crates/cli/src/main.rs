@@ -27,6 +27,7 @@ fn main() -> ExitCode {
     let files = Machine::of::<gridlog_metadata::Namespace>();
     let files = files
         .with_gate(gridlog_metadata::permits)
+        .with_renewals(gridlog_metadata::is_renewal)
         .with_later_gate(gridlog_protocol::LogFormat::V5, gridlog_metadata::permits_in_format_5);
     Program::new(files.with_planner(plan).after_upgrade(refresh_holders))
         .with(Machine::of::<gridlog_kv::Store>())

@@ -19,6 +19,7 @@ pub struct Machine {
     id: MachineId,
     gate: Gate,
     later_gate: Option<(LogFormat, Gate)>,
+    is_renewal: fn(&[u8]) -> bool,
     planner: Option<Planner>,
     pub(crate) after_upgrade: Option<AfterUpgrade>,
     run_node: fn(&Config, &[Options]) -> Result<(), NodeError>,
@@ -51,6 +52,7 @@ impl Machine {
             id: MachineId::of::<S>(),
             gate: NO_VOLUMES,
             later_gate: None,
+            is_renewal: |_| false,
             planner: None,
             after_upgrade: None,
             run_node: gridlog_node::run_together::<S>,
@@ -79,6 +81,11 @@ impl Machine {
         Machine { later_gate: Some((format, gate)), ..self }
     }
 
+    /// Says which commands only keep a lease alive. A shard that slows its writes to catch up lets those pass.
+    pub fn with_renewals(self, is_renewal: fn(&[u8]) -> bool) -> Machine {
+        Machine { is_renewal, ..self }
+    }
+
     /// Runs `planner` on the node that leads.
     pub fn with_planner(self, planner: Planner) -> Machine {
         Machine { planner: Some(planner), ..self }
@@ -94,8 +101,8 @@ impl Machine {
     }
 
     pub(crate) fn run_node(&self, config: &Config, members: Vec<Options>) -> Result<(), NodeError> {
-        let Machine { gate, later_gate, planner, .. } = *self;
-        let complete = |options| Options { gate, later_gate, planner, ..options };
+        let Machine { gate, later_gate, is_renewal, planner, .. } = *self;
+        let complete = |options| Options { gate, later_gate, is_renewal, planner, ..options };
         (self.run_node)(config, &Vec::from_iter(members.into_iter().map(complete)))
     }
 }

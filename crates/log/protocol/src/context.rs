@@ -78,6 +78,8 @@ pub struct Context {
     /// The driver keeps it, if it uses TLS.
     pub introduced: Option<Introduced>,
     pub beat: crate::Beat,
+    /// Whether a command only keeps a lease or the like alive. A [lagging shard](crate::lagging_shard) never refuses one.
+    pub is_renewal: fn(&[u8]) -> bool,
     pub(crate) gate: Gate,
     pub(crate) later_gate: Option<(LogFormat, Gate)>,
     pub(crate) rng: SmallRng,
@@ -135,6 +137,7 @@ impl Context {
             requests: Default::default(),
             introduced: None,
             beat: Default::default(),
+            is_renewal: |_| false,
             gate: NO_VOLUMES,
             later_gate: None,
             rng,

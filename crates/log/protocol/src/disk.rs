@@ -122,6 +122,8 @@ pub enum DiskEvent {
     Full(bool),
     /// A full disk has only [`RESERVE_BYTES`] left for the log, or has more again.
     Exhausted(bool),
+    /// The untrimmed log takes over half of the room that it has, or no longer does.
+    HalfFull(bool),
 }
 
 /// What an acceptor's disk held when its process started.

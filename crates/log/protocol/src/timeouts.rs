@@ -37,7 +37,8 @@ const RENEWALS_PER_LIFETIME: u32 = 3;
 
 /// A replica tells the leaders which slot it has on disk. The log is trimmed only by fresh reports.
 pub const DURABILITY_REPORT: Renewal = Renewal::new(5.0, 20, Duration::from_secs(2));
-/// An acceptor tells the leaders that its disk is full, and they trim the log as far as is safe.
+/// An acceptor tells the leaders that its disk is full, and they trim the log as far as is safe. It tells
+/// the replicas in the same way that the log is half full.
 pub const DISK_FULL_REPORT: Renewal = Renewal::new(1.0, 5, Duration::from_secs(1));
 /// A standby pings the leader, which hands over only to a standby that it knows to be up.
 pub const STANDBY_PING: Renewal = Renewal::new(1.0 / 8.0, 2, Duration::from_millis(400));
@@ -251,6 +252,12 @@ pub fn slow_catch_up(transfers: u32, cx: &Context) -> Duration {
 /// The queue that a resource aims for while it is overloaded and tenants share it.
 pub(crate) fn queue_target(cx: &Context) -> Duration {
     cx.patience() / 20
+}
+
+/// How often a replica reviews its [limit on writes](crate::lagging_shard), and how long a batcher keeps one.
+/// Each of its peers reports at least once in this time, whatever its settings.
+pub(crate) fn write_limit_period(cx: &Context) -> Duration {
+    STATE_TRANSFER_HOLD.lifetime(cx.settings.patience) / RENEWALS_PER_LIFETIME
 }
 
 /// How often a batcher looks for held requests that have waited too long.

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::catch_up::presence::PeerPresence;
+use gridlog_protocol::lagging_shard::WriteLimit;
 use gridlog_protocol::membership::Flag;
 use gridlog_protocol::timeouts::DURABILITY_REPORT;
 use gridlog_protocol::wire::assignment::PayloadId;
@@ -90,6 +91,7 @@ pub struct Replica {
     pub(crate) memory: MemoryReporter,
     pub(crate) reads: Reads,
     pub(crate) returning: Returning,
+    pub(crate) write_limit: WriteLimit,
     pub(crate) budgets: Budgets,
     pub(crate) state_hashes: StateHashes,
     pub(crate) submitter: Submitter,
@@ -169,6 +171,7 @@ impl ReplicaRole for Replica {
             memory: MemoryReporter::default(),
             reads: Reads::default(),
             returning: Returning::default(),
+            write_limit: WriteLimit::default(),
             budgets: Budgets::default(),
             state_hashes: StateHashes::default(),
             submitter: Submitter::new(cx),
@@ -268,6 +271,7 @@ impl ReplicaRole for Replica {
             ToReplica::Durable(Some(slot)) if is_peer => {
                 self.presence.on_heard(from, cx);
                 self.returning.on_report(from, slot > self.progress.applied, cx);
+                self.write_limit.on_peer_saved(from, slot);
                 self.catch_up_source.on_peer_durable(from, slot, cx)
             }
             ToReplica::Durable(None) if may_be_source => {
@@ -277,6 +281,7 @@ impl ReplicaRole for Replica {
                 self.presence.on_heard(from, cx);
                 self.on_answer(ticket, answer, cx)
             }
+            ToReplica::LogHalfFull { trimmed } => self.write_limit.on_log_half_full(trimmed, cx),
             ToReplica::Migration(migration) => self.on_migration(from, migration, cx),
             ToReplica::Receipt(receipt) => self.budgets.windows.on_receipt(from, receipt),
             ToReplica::StateHashes(_) | ToReplica::Durable(_) => {}
@@ -376,6 +381,7 @@ impl ReplicaRole for Replica {
         self.state_hashes.poll(self.shard, cx);
         self.exporter.poll(cx);
         self.report_to_peers(self.durable(), cx);
+        self.write_limit.poll(self.shard, self.progress.dispatched, self.durable(), cx);
         let period = DURABILITY_REPORT.period(cx.settings.patience);
         let is_due = cx.every(&mut self.next_report, period) | self.state_hashes.take_news();
         // The leader would take an empty report for news that disputed files have been moved aside.

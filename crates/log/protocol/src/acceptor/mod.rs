@@ -483,6 +483,7 @@ impl Acceptor {
                 self.fetches.on_loaded(ticket, votes, cx);
             }
             DiskEvent::Full(is_full) => self.space.is_full = is_full,
+            DiskEvent::HalfFull(is_half_full) => self.space.is_half_full = is_half_full,
             DiskEvent::Exhausted(is_exhausted) => self.space.on_exhausted(is_exhausted),
         }
     }
@@ -545,6 +546,7 @@ impl Acceptor {
         if self.space.is_full && cx.every(&mut self.next_full_report, period) {
             cx.tell_leaders(ToLeader::DiskFull);
         }
+        self.space.warn_replicas(self.ledger.progress().trimmed, cx);
         if self.space.is_full {
             self.ledger.record_commits_of_own_votes();
         }

@@ -4,9 +4,11 @@
 //! lets reads and trimming go on, and an *exhausted* one keeps the end of its reserve for promises,
 //! trims and the no-ops of elections.
 
-use crate::Slot;
 use crate::disk::RESERVE_BYTES;
+use crate::timeouts::DISK_FULL_REPORT;
+use crate::wire::message::{Message, ToReplica};
 use crate::wire::vote::Vote;
+use crate::{Context, LogFormat, Role, Slot, Time};
 
 /// How much of its reserve an exhausted disk gives to recovered values and to copies.
 const FINISHING_BYTES: usize = RESERVE_BYTES / 4 * 3;
@@ -16,6 +18,8 @@ const PADDING_BYTES: usize = 4096;
 #[derive(Default)]
 pub(super) struct Space {
     pub is_full: bool,
+    pub is_half_full: bool,
+    next_warning: Time,
     /// How much of [`FINISHING_BYTES`] is spent, if the disk is exhausted.
     spent_bytes: Option<usize>,
     /// The trim point at which copies did not fit. They are not fetched again until it moves.
@@ -25,6 +29,21 @@ pub(super) struct Space {
 impl Space {
     pub fn on_exhausted(&mut self, is_exhausted: bool) {
         (self.spent_bytes, self.copies_refused_at) = (is_exhausted.then_some(0), None);
+    }
+
+    /// Keeps telling the replicas while the log is half full, so that a [lagging shard](crate::lagging_shard) slows down.
+    pub fn warn_replicas(&mut self, trimmed: Slot, cx: &mut Context) {
+        let period = DISK_FULL_REPORT.period(cx.patience() * 3);
+        let is_seated = || cx.membership.grid.column_of(cx.me).is_some();
+        if self.is_half_full
+            && cx.membership.format >= LogFormat::V6
+            && is_seated()
+            && cx.every(&mut self.next_warning, period)
+        {
+            for replica in cx.membership.clone().with_role(Role::Replica) {
+                cx.send(replica, Message::Replica(ToReplica::LogHalfFull { trimmed }));
+            }
+        }
     }
 
     /// Whether there is room for a vote that the disk lacks. A full disk refuses new commands and

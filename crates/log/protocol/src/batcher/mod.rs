@@ -15,6 +15,7 @@ mod shards;
 mod waiting;
 mod watches;
 mod wide_transactions;
+mod write_limits;
 mod writes;
 
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub(crate) use self::requests::Sender;
 use self::shards::{Pong, Shards};
 use self::watches::Watches;
 use self::wide_transactions::WideTransactions;
+use self::write_limits::WriteLimits;
 use self::writes::Writes;
 
 use crate::gatherer::Answer;
@@ -58,6 +60,7 @@ pub(crate) struct Batcher {
     next_shedding: Time,
     over_budget: OverBudget,
     wide_transactions: WideTransactions,
+    write_limits: WriteLimits,
     /// How many positions a log has left, if a replica has said that they are few.
     positions_left: Option<(LogId, u32)>,
 
@@ -140,6 +143,7 @@ impl Batcher {
             next_shedding: cx.now,
             over_budget: OverBudget::default(),
             wide_transactions: WideTransactions::default(),
+            write_limits: WriteLimits::default(),
 
             watches: Watches::default(),
         }
@@ -200,6 +204,7 @@ impl Batcher {
             }
             ToBatcher::Answered { ticket } => self.reads.hedges.on_answered(from, ticket, cx),
             ToBatcher::PositionsLeft(left) => self.positions_left = cx.log.map(|log| (log, left)),
+            ToBatcher::WriteLimit(limit) => self.write_limits.on_limit(from, limit, cx),
             ToBatcher::Returned { queries } => {
                 cx.note(Note::ReadsReturned);
                 self.reads.start_over(&queries, &mut self.shards, cx);

@@ -74,6 +74,9 @@ impl Batcher {
             }
         }
         let bill = bill?;
+        if let Request::Write { command, .. } = request {
+            self.write_limits.admit(from.principal, command, &bill, cx)?;
+        }
         if self.has_room_for(bill.way) && self.admission.is_open(from.principal, &bill) {
             return self.send_on(from.conn, from.principal, request, &bill, cx);
         }

@@ -257,6 +257,9 @@ pub enum ToBatcher {
     PositionsLeft(u32),
     /// From a proxy that was sent [`ToProxy::Gather`], and has since asked a read quorum of its epoch.
     Gathered { ticket: Ticket, watermark: Slot },
+    /// From a replica, since format 6, with each pong while its shard lags: what each tenant's writes to
+    /// the shard may cost in a second.
+    WriteLimit(Cost),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -549,6 +552,8 @@ pub enum ToReplica {
     Confirmed(Vec<Assignment>),
     /// From a batcher to its home replica: a ping that travels with the reads.
     Report { sent: Time, usage: Vec<Usage> },
+    /// From an acceptor, since format 6, now and then: the slots after this one take half of its room.
+    LogHalfFull { trimmed: Slot },
 }
 
 /// Whether a batch of reads may be sent to a second replica.

@@ -15,6 +15,7 @@ mod grants;
 mod harness;
 mod healing;
 mod holes;
+mod lagging_shard;
 mod large_clusters;
 mod log_identity;
 mod membership;

@@ -129,6 +129,7 @@ pub struct VoteLog<F: Fs> {
     neighbours_file_bytes: u64,
     most_slots: usize,
     reported_full: bool,
+    reported_half_full: bool,
     reported_exhausted: bool,
 }
 
@@ -211,6 +212,7 @@ impl<F: Fs> VoteLog<F> {
             neighbours_file_bytes: 0,
             most_slots: space::MAX_UNTRIMMED_SLOTS,
             reported_full: false,
+            reported_half_full: false,
             reported_exhausted: false,
         };
         if found.can_continue {

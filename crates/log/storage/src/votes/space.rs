@@ -40,7 +40,12 @@ impl<F: Fs> VoteLog<F> {
     }
 
     pub(super) fn report_space(&mut self, events: &mut Vec<DiskEvent>) -> io::Result<()> {
-        let (is_full, is_exhausted) = self.fullness(self.fs.free_bytes()?);
+        let free_bytes = self.fs.free_bytes()?;
+        let (is_full, is_exhausted) = self.fullness(free_bytes);
+        let is_half_full = is_full || self.is_half_full(free_bytes);
+        if std::mem::replace(&mut self.reported_half_full, is_half_full) != is_half_full {
+            events.push(DiskEvent::HalfFull(is_half_full));
+        }
         if std::mem::replace(&mut self.reported_full, is_full) != is_full {
             events.push(DiskEvent::Full(is_full));
         }
@@ -59,12 +64,22 @@ impl<F: Fs> VoteLog<F> {
         Ok(self.fullness(self.fs.free_bytes()?).0)
     }
 
+    fn usable_bytes(&self, free_bytes: u64) -> u64 {
+        // Without the rest of the newest segment, the room would drop by a whole segment at once.
+        let unused_bytes = self.segments.get(&self.newest).map_or(0, Segment::unused_bytes);
+        free_bytes + self.spares.surplus_bytes() + unused_bytes
+    }
+
+    /// Whether a log of twice the length would be full: it would take as much again, and leave twice its size free.
+    fn is_half_full(&self, free_bytes: u64) -> bool {
+        self.usable_bytes(free_bytes) < self.options.low_space_bytes + 5 * self.untrimmed_bytes()
+            || self.ledger.vote_count() > self.most_slots / 2
+    }
+
     /// Whether the disk is full, and whether it is exhausted too.
     fn fullness(&self, free_bytes: u64) -> (bool, bool) {
         let untrimmed_bytes = self.untrimmed_bytes();
-        // Without the rest of the newest segment, the room would drop by a whole segment at once.
-        let unused_bytes = self.segments.get(&self.newest).map_or(0, Segment::unused_bytes);
-        let usable_bytes = free_bytes + self.spares.surplus_bytes() + unused_bytes;
+        let usable_bytes = self.usable_bytes(free_bytes);
         let is_exhausted = usable_bytes <= 2 * untrimmed_bytes
             || !self.spares.has_reserve()
             || !self.backlog.is_empty();

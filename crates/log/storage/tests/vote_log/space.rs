@@ -118,3 +118,16 @@ fn a_write_waits_for_room_on_a_full_disk_that_copies_on_write() {
     assert!(synced(&write(&mut log, &[vote(1, 1, 10)])));
     assert_eq!(contents(&fs), model(&[vote(1, 1, 10)]));
 }
+
+#[test]
+fn the_log_says_that_it_is_half_full_about_half_way() {
+    let (.., last) = full_log(100);
+    let fs = formatted();
+    fs.set_capacity(Some(CAPACITY_BYTES));
+    let options = VoteLogOptions { low_space_bytes: LOW_SPACE_BYTES, ..TINY };
+    let (mut log, _) = VoteLog::open(&fs, OWNER, options, 0).unwrap();
+    let says_half_full = |event: &DiskEvent| matches!(event, DiskEvent::HalfFull(true));
+    let half =
+        (1..).find(|&slot| write(&mut log, &[vote(slot, 1, 100)]).iter().any(says_half_full));
+    assert!((last * 2 / 5..=last * 3 / 5).contains(&half.unwrap()), "at {half:?} of {last}");
+}

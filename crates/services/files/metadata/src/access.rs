@@ -7,7 +7,8 @@ use gridlog_machine::{Route, codec};
 
 use crate::Path;
 use crate::api::{
-    Collection, Op, decode_command, decode_query, is_about_young_rows, partition_of, volume_of,
+    Collection, LeaseAction, Op, decode_command, decode_query, is_about_young_rows, partition_of,
+    volume_of,
 };
 
 /// Whether a client that has `volumes`, or all if that is `None`, may send this encoded request.
@@ -32,6 +33,13 @@ pub fn permits_in_format_5(
             && decode_command(request).is_ok_and(|(op, _)| matches!(op, Op::CollectForget { .. }))
     };
     permits(volumes, route, request) && (volumes.is_none() || !forgets())
+}
+
+/// Whether a command renews a lease.
+pub fn is_renewal(command: &[u8]) -> bool {
+    decode_command(command).is_ok_and(|(op, _)| {
+        matches!(op.general(), Op::Lease { action: LeaseAction::Renew { .. }, .. })
+    })
 }
 
 /// An operation on a volume itself begins with its path, so most requests need no more decoding.

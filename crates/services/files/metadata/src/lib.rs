@@ -18,7 +18,7 @@ mod search;
 mod store;
 mod tree;
 
-pub use access::{permits, permits_in_format_5, stays_within};
+pub use access::{is_renewal, permits, permits_in_format_5, stays_within};
 pub use batch::{ImportBatch, ImportItem, NewEntry};
 pub use change::{Aftermath, Change, Written, decode_change, paths_of_change, scope_of};
 pub use namespace::{Namespace, check_exact_trash_flags, check_invariants};
