@@ -40,7 +40,7 @@ use crate::disk::{DiskEvent, Record, Recovered};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::pace::Pace;
-use crate::peers::State;
+use crate::peers::Delay;
 use crate::rendezvous::Rendezvous;
 use crate::roster::Roster;
 use crate::timeouts::{self, DISK_FULL_REPORT};
@@ -299,8 +299,11 @@ impl Acceptor {
     /// A voter that the leader has not enrolled is silent, so that proxies use another column.
     fn on_ping(&self, from: NodeId, sent: Time, cx: &mut Context) {
         if self.voter_in().is_some_and(|ballot| ballot >= self.offered) {
-            let backlog =
-                if self.space.is_full { State::Full.delay() } else { self.ledger.sync_delay(cx) };
+            let backlog = if self.space.is_full {
+                Delay::Full
+            } else {
+                Delay::Up(self.ledger.sync_delay(cx))
+            };
             cx.send(from, Message::Proxy(ToProxy::Pong { sent, backlog }));
         }
     }

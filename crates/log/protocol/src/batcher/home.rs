@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use gridlog_flow::RetryBudget;
 
-use crate::peers::{Pool, State, is_fit, keeps_up};
+use crate::peers::{Delay, Pool, is_fit, keeps_up};
 use crate::wire::grant::Usage;
 use crate::wire::message::{Message, ToReplica};
 use crate::{Context, NodeId, Role, ShardId, Time, timeouts};
@@ -130,7 +130,7 @@ impl Home {
 
     pub fn review(&mut self, pool: &mut Pool, doubts: &mut RetryBudget, cx: &Context) {
         // The home has no peer to be compared with, so the round trip to the proxies stands in.
-        let (home, usual) = (self.replicas[0], cx.round_trip);
+        let (home, usual) = (self.replicas[0], Delay::Up(cx.round_trip));
         let delay = pool.delay(home, cx);
         if !is_fit(delay, usual, cx) || !keeps_up(pool.last_delay(home), usual, cx) {
             let is_quicker = |&(other, is_heard): &(NodeId, bool)| {
@@ -142,7 +142,7 @@ impl Home {
                 self.is_owing = false;
                 doubts.on_needed(1);
             }
-            if self.is_doubted() || State::of(delay) == State::Down {
+            if self.is_doubted() || delay == Delay::Down {
                 self.doubt(pool, cx);
             } else if doubts.try_spend(1, cx.now) {
                 self.doubt(pool, cx);

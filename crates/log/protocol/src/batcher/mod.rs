@@ -35,6 +35,7 @@ use self::write_limits::WriteLimits;
 use self::writes::Writes;
 
 use crate::gatherer::Answer;
+use crate::peers::Delay;
 use crate::wire::frontend::{Refusal, Request};
 use crate::wire::message::ToBatcher;
 use crate::wire::status::Status;
@@ -199,9 +200,7 @@ impl Batcher {
                     self.reads.send(ready, &mut self.shards, &mut self.admission, cx);
                 }
             }
-            ToBatcher::Echo { sent } => {
-                self.reads.acceptors.on_pong(from, sent, Duration::ZERO, cx)
-            }
+            ToBatcher::Echo { sent } => self.reads.acceptors.on_echo(from, sent, cx),
             ToBatcher::Answered { ticket } => self.reads.hedges.on_answered(from, ticket, cx),
             ToBatcher::PositionsLeft(left) => self.positions_left = cx.log.map(|log| (log, left)),
             ToBatcher::WriteLimit(limit) => self.write_limits.on_limit(from, limit, cx),
@@ -319,7 +318,7 @@ impl Batcher {
     }
 }
 
-fn distance_from_log(writes: &Writes, reads: &Reads, cx: &Context) -> Duration {
+fn distance_from_log(writes: &Writes, reads: &Reads, cx: &Context) -> Delay {
     writes.proxies.nearest(cx).max(reads.acceptors.to_read_quorum(cx))
 }
 

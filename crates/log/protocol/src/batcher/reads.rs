@@ -74,7 +74,7 @@ impl Reads {
 
     /// How long a read waits for its watermark. A round that met an outage says nothing of the next.
     pub fn round_time(&self, cx: &Context) -> Duration {
-        self.gatherer.last_round_took().min(self.acceptors.to_read_quorum(cx) * 2)
+        (self.acceptors.to_read_quorum(cx) * 2).at_most(self.gatherer.last_round_took())
     }
 
     #[inline]

@@ -9,7 +9,7 @@ use super::admission::{Admission, Resource, Transit};
 use super::fan_in::FanIn;
 use super::home::{Home, Rank};
 use super::writes::least_ping_period;
-use crate::peers::{Distance, OUT_OF_REACH, Pool, State, keeps_up};
+use crate::peers::{Delay, Distance, Pool, keeps_up};
 
 use crate::wire::builder::MAX_COPIES_BYTES;
 use crate::wire::frontend::Refusal;
@@ -70,7 +70,7 @@ struct Shard {
 /// A replica's answer to a ping.
 pub(super) struct Pong {
     pub sent: Time,
-    pub backlog: Duration,
+    pub backlog: Delay,
     pub unfinished: Unfinished,
     pub grant: Grant,
 }
@@ -78,20 +78,20 @@ pub(super) struct Pong {
 /// A replica's distances from the nodes that it needs.
 struct Distances {
     /// From the proxies that send it the log.
-    log: Duration,
+    log: Delay,
     /// From the unbatchers that are not near it.
-    unbatchers: Vec<(NodeId, Duration)>,
+    unbatchers: Vec<(NodeId, Delay)>,
 }
 
 impl Distances {
     fn reaches(&self, unbatcher: NodeId) -> bool {
-        self.unbatchers.iter().all(|&(far, distance)| far != unbatcher || distance < OUT_OF_REACH)
+        self.unbatchers.iter().all(|&(far, distance)| far != unbatcher || distance.is_up())
     }
 
     /// For the clients of the unbatchers that are `is_used`.
-    fn onward(&self, is_used: impl Fn(NodeId) -> bool) -> Duration {
+    fn onward(&self, is_used: impl Fn(NodeId) -> bool) -> Delay {
         let used = self.unbatchers.iter().filter(|&&(node, _)| is_used(node));
-        used.map(|&(_, distance)| distance).fold(self.log, Duration::max)
+        used.map(|&(_, distance)| distance).fold(self.log, Delay::max)
     }
 }
 
@@ -330,7 +330,7 @@ impl Shards {
         // Batchers that have tried none begin at different shards.
         let first = ShardId((cx.me.0 as usize % self.shards.len()) as u16);
         let (is_down, .., id) = ranked.min_by_key(|&(is_down, is_untried, delay, id)| {
-            (is_down, State::of(delay) == State::Down, is_untried, delay, is_untried && id < first)
+            (is_down, delay == Delay::Down, is_untried, delay, is_untried && id < first)
         })?;
         self.pick(id, cx).filter(|_| !is_down)
     }
@@ -352,7 +352,7 @@ impl Shards {
     /// Among hundreds of links that are seldom used, one is always slow. If that sent clients away, they
     /// would all crowd onto the few batchers that are no sidecars. So where shards have homes, the median
     /// counts, beside the shards that have long been down.
-    pub fn distance(&self, log: Duration, unbatcher: Option<NodeId>, cx: &Context) -> Duration {
+    pub fn distance(&self, log: Delay, unbatcher: Option<NodeId>, cx: &Context) -> Duration {
         let to_shard = |Shard { replicas, distances, .. }: &Shard| {
             let onward =
                 |node| distances.get(&node).map(|it| it.onward(|it| Some(it) == unbatcher));
@@ -375,12 +375,12 @@ impl Shards {
             || usual.iter().any(|&it| it > timeouts::near(cx))
             || distances.len() * 2 <= all.clone().count();
         let lost = all.filter(|it| it.down_since.is_some_and(is_old) || is_hasty && !it.is_up);
-        Distance::to_all(lost.map(|_| OUT_OF_REACH).chain(usual)).into()
+        Distance::to_all(lost.map(|_| Delay::CutOff).chain(usual)).into()
     }
 
     /// Has a report sent to the shards that have long gone without one, if clients may be comparing this
     /// batcher with another. It would otherwise seem to reach an unused shard that is down.
-    fn probe(&mut self, log: impl FnOnce(&Context) -> Duration, cx: &Context) {
+    fn probe(&mut self, log: impl FnOnce(&Context) -> Delay, cx: &Context) {
         if !self.have_homes {
             return;
         }
@@ -403,8 +403,8 @@ impl Shards {
     pub fn on_distances(
         &mut self,
         from: NodeId,
-        log: Duration,
-        unbatchers: Vec<(NodeId, Duration)>,
+        log: Delay,
+        unbatchers: Vec<(NodeId, Delay)>,
         in_use: &Shares<NodeId>,
         cx: &Context,
     ) {
@@ -421,7 +421,7 @@ impl Shards {
             // An unbatcher that no replica reaches is no ground for a choice, and any client can name one.
             let is_reached = |unbatcher| {
                 let mut live =
-                    distances.iter().filter(|it| replicas.state(*it.0, cx) != State::Down);
+                    distances.iter().filter(|it| replicas.delay(*it.0, cx) != Delay::Down);
                 live.any(|(_, it)| it.reaches(unbatcher))
             };
             let onward = own.onward(|it| in_use.contains(it) && is_reached(it));
@@ -449,7 +449,9 @@ impl Shards {
         shard.replicas.on_finished(from, sent.before(unfinished.common));
         shard.review(&mut self.doubts, cx);
         self.needs_review |= shard.home.as_ref().is_some_and(|home| home.must_report);
-        if shard.home.is_some() && keeps_up(shard.replicas.last_delay(from), cx.round_trip, cx) {
+        if shard.home.is_some()
+            && keeps_up(shard.replicas.last_delay(from), Delay::Up(cx.round_trip), cx)
+        {
             grant.windows.iter_mut().for_each(|(_, size)| *size = least_window.max(*size));
         }
         let replicas = &shard.replicas;
@@ -475,7 +477,7 @@ impl Shards {
     /// `log` gives the batcher's distance from the log.
     pub fn poll(
         &mut self,
-        log: impl FnOnce(&Context) -> Duration,
+        log: impl FnOnce(&Context) -> Delay,
         admission: &mut Admission,
         cx: &mut Context,
     ) {

@@ -5,14 +5,14 @@
 //! that this leader is alive.
 
 use super::Leader;
-use crate::peers::State;
+
 use crate::wire::message::{Message, ToAcceptor, ToReplica};
 use crate::{Context, Role, timeouts};
 
 impl Leader {
     /// Whether the proxies reach a write quorum, but none that has room.
     pub(super) fn is_log_full(&self, cx: &Context) -> bool {
-        matches!(self.proxies.best_state(cx), State::Full | State::OutOfReach)
+        self.proxies.best(cx).1.is_refusing()
     }
 
     pub(super) fn lead_full_log(&mut self, cx: &mut Context) {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use super::Leader;
 use super::office::Motive;
 use super::term::{Given, Term};
-use crate::peers::State;
+use crate::peers::Delay;
 use crate::strikes::Strikes;
 use crate::{Ballot, Context, NodeId, Note, Time, timeouts};
 
@@ -66,9 +66,9 @@ impl Leader {
         let Some((_, given)) = self.term.as_ref().and_then(Term::oldest) else { return };
         let (timeout, grace) = (self.timeout(cx), self.silence_grace(cx) + self.stall_grace(cx));
         let is_silence_excused = !grace.is_zero() && !self.proxies.is_link_down(given.proxy);
-        let deadline = match self.proxies.state(given.proxy, cx) {
-            State::Down if !is_silence_excused && !self.proxies.is_down(cx) => given.at,
-            State::Down if !is_silence_excused => given.at + timeout * 2,
+        let deadline = match self.proxies.delay(given.proxy, cx) {
+            Delay::Down if !is_silence_excused && !self.proxies.is_down(cx) => given.at,
+            Delay::Down if !is_silence_excused => given.at + timeout * 2,
             // Another ballot would propose the same values, and its promises would use up room.
             _ if self.is_log_full(cx) && !self.term.as_ref().is_some_and(Term::is_open) => {
                 given.confirmed + timeout
@@ -110,7 +110,7 @@ impl Leader {
         let (first_since, timeout) = (given.at.max(self.active_at), self.timeout(cx));
         let is_fit = self.proxies.is_fit(given.proxy, cx);
         // Later slots may only have caught an earlier sync. But a full disk is not a slow one.
-        let voting = Some(self.proxies.best(cx).1).filter(|&delay| State::is_up(delay));
+        let voting = self.proxies.best(cx).1.if_up();
         let mut wait = (timeout + voting.unwrap_or_default().max(self.stall_grace(cx))) * 4;
         // A value that is still on a link is waiting for no disk.
         let is_on_link = self.awaits_transit(cx);

@@ -40,7 +40,7 @@ use self::trim::Checkpoints;
 use self::watch::{Delays, Watch};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
-use crate::peers::{Pool, State};
+use crate::peers::{Delay, Pool};
 use crate::wire::assignment::Assignment;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica};
@@ -169,7 +169,7 @@ impl Leader {
             ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit, disks } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
                 self.reaches.on_pong(from, reach, &self.proxies, cx);
-                if State::is_up(backlog) {
+                if backlog.is_up() {
                     self.disks = disks;
                 }
                 if let Some((ballot, _)) = working_on.filter(|_| is_in_transit) {
@@ -180,7 +180,7 @@ impl Leader {
                     term.widen_recovery(disks, cx);
                 }
             }
-            ToLeader::Echo { sent } => self.acceptors.on_pong(from, sent, Duration::ZERO, cx),
+            ToLeader::Echo { sent } => self.acceptors.on_echo(from, sent, cx),
             ToLeader::ProxyLoad { bytes_per_second } => {
                 self.active_proxies.on_load(from, bytes_per_second)
             }
@@ -308,7 +308,7 @@ impl Leader {
         }
         let is_up = |node, role| match role {
             Role::Leader => node == cx.me || self.watch.standbys(cx).contains(&node),
-            _ => self.proxies.state(node, cx) != State::Down,
+            _ => self.proxies.delay(node, cx) != Delay::Down,
         };
         let holds_shard = |node| self.checkpoints.keeps_up(node, next, cx);
         let wins_dispute = |node| self.checkpoints.wins_dispute(node, next, cx);
@@ -424,7 +424,7 @@ impl Leader {
             self.passed_over_since = self.passed_over_since.or(Some(cx.now)).filter(|_| !is_fit);
             let is_last_resort = self.passed_over_since.is_some_and(|since| {
                 cx.now.since(since) > timeouts::last_resort_wait(self.proxies.best(cx).1, cx)
-                    && self.proxies.state(proxy, cx) == State::Up
+                    && self.proxies.delay(proxy, cx).is_up()
             });
             if term.has_room() && (is_fit || is_last_resort) {
                 term.grant(proxy, *ask, self.progress, cx);

@@ -7,6 +7,7 @@ use super::election::{Campaign, Outlook, Probe};
 use super::term::Term;
 use super::watch::{Delays, Handover};
 use crate::grid::Standing;
+use crate::peers::Delay;
 use crate::roster::Roster;
 use crate::wire::message::{Found, LeaderReach, Message, Reach, Report, ToLeader, ToProxy};
 use crate::{Ballot, Context, Incarnation, LogId, NodeId, Note, Role, Slot, Ticket, timeouts};
@@ -150,7 +151,7 @@ impl Leader {
 
     /// A leader needs an election quorum to fill a hole or to admit an acceptor, and its assignments
     /// go to the acceptors. So one that is far from them gives way before that is needed.
-    fn distance_to_quorum(&self, cx: &Context) -> Duration {
+    fn distance_to_quorum(&self, cx: &Context) -> Delay {
         self.acceptors.to_read_quorum(cx)
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::peers::{Pool, State};
+use crate::peers::{Delay, Pool};
 use crate::wire::message::{ProxyDistances, Reach};
 use crate::{Ballot, Context, NodeId, Time, timeouts};
 
@@ -48,12 +48,12 @@ impl Reaches {
         let mut distant = pool.distant(cx);
         let short = pool.near(cx).filter(|&proxy| self.falls_short(proxy, cx));
         // However slow the disks are, it must not pass for fit, which is within three times the best.
-        let voting = Some(pool.best(cx).1).filter(|&delay| State::is_up(delay * 4));
+        let voting = pool.best(cx).1.if_up();
         let charge = timeouts::repair_delay(cx).max(voting.unwrap_or_default() * 4);
-        distant.extend(short.map(|proxy| (proxy, charge)));
+        distant.extend(short.map(|proxy| (proxy, Delay::Up(charge))));
         for (proxy, link) in pool.links(cx).filter(|&(it, _)| pool.is_unsteady(it, cx)) {
             distant.retain(|&(other, _)| other != proxy);
-            distant.push((proxy, link.max(charge).max(timeouts::lag_penalty(cx))));
+            distant.push((proxy, link.max(Delay::Up(charge.max(timeouts::lag_penalty(cx))))));
         }
         ProxyDistances { ballot, distant, lifetime: timeouts::peer_silence(cx) }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use crate::peers::State;
+use crate::peers::Delay;
 use crate::timeouts::{self, DURABILITY_REPORT, STANDBY_PING, standby_wait};
 use crate::wire::message::{LeaderReach, Message, Relay, ToLeader};
 use crate::{Context, NodeId, Role, Time};
@@ -28,23 +28,23 @@ const QUICKEST_CLASS: Duration = Duration::from_millis(10);
 /// How long a leader node would take to get a value chosen.
 #[derive(Clone, Copy)]
 pub(super) struct Delays {
-    pub now: Duration,
+    pub now: Delay,
     /// The mean of the last few seconds, with the node's own stalls.
     pub usual: Option<Duration>,
     pub reach: LeaderReach,
 }
 
 impl Delays {
-    fn state(self) -> State {
-        State::of(self.now)
-    }
-
     /// Whether this node would clearly lead better than the `other`.
     fn outdoes(self, other: Delays, cx: &Context) -> bool {
-        let is_much_quicker = other.now > self.now * 3 + timeouts::quicker_margin(cx);
+        let is_much_quicker = match self.now {
+            Delay::Up(own) => other.now > own * 3 + timeouts::quicker_margin(cx),
+            Delay::Full => other.now == Delay::Down,
+            _ => false,
+        };
         let is_clear =
             is_much_quicker || self.reach > other.reach || self.essentials() > other.essentials();
-        self.state() != State::Down && is_clear && self.merit() > other.merit()
+        self.now != Delay::Down && is_clear && self.merit() > other.merit()
     }
 
     /// Whether it would get requests, feed the shards, and trim the log. No speed makes up for those.
@@ -55,29 +55,28 @@ impl Delays {
     /// One order of all leader nodes. Invariant: no handover goes down in it, and one between equals
     /// lowers the usual delay. So while the nodes stay as they are, handovers come to an end.
     fn merit(self) -> impl Ord {
-        (
-            self.state() < State::OutOfReach,
-            self.essentials(),
-            Reverse(self.speed_class()),
-            self.reach,
-        )
+        (self.now < Delay::CutOff, self.essentials(), Reverse(self.speed_class()), self.reach)
     }
 
     /// Each class is about three times as slow as the last, so a much quicker node is in a lower one.
     fn speed_class(self) -> usize {
         let limits =
             iter::successors(Some(QUICKEST_CLASS), |&limit| Some(limit * 3 + QUICKEST_CLASS));
-        limits.take_while(|&limit| limit < self.now.min(State::Down.delay())).count()
+        match self.now {
+            Delay::Up(delay) => limits.take_while(|&limit| limit < delay).count(),
+            Delay::Down => usize::MAX,
+            _ => usize::MAX - 1,
+        }
     }
 
     /// About how much of its usual delay is due to stalls.
     fn stalls(self) -> Duration {
-        self.usual.unwrap_or_default().saturating_sub(self.now)
+        self.usual.unwrap_or_default().saturating_sub(self.now.at_most(Duration::MAX))
     }
 
     /// Whether the `other` could lead as well as this node, only more slowly.
     fn is_only_quicker_than(self, other: Delays) -> bool {
-        other.state() < State::OutOfReach && other.essentials() >= self.essentials()
+        other.now < Delay::CutOff && other.essentials() >= self.essentials()
     }
 
     /// For how long it must outdo the `other` before it leads. Replicas report seldom, so an edge in

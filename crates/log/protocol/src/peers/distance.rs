@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use super::OUT_OF_REACH;
+use super::Delay;
+
+/// What each lost part adds to the duration that a client is sent.
+pub const OUT_OF_REACH: Duration = Duration::from_secs(1800);
 
 /// It is sent as one duration: [`OUT_OF_REACH`] for each part that is lost, plus the distance of the
 /// furthest other. So a shard that is down for all batchers hides no difference between them.
@@ -18,10 +21,10 @@ impl Distance {
         patience / 4
     }
 
-    pub(crate) fn to_all(parts: impl Iterator<Item = Duration>) -> Distance {
-        parts.fold(Distance::default(), |all, part| match part >= OUT_OF_REACH {
-            true => Distance { lost_parts: all.lost_parts + 1, ..all },
-            false => Distance { furthest: all.furthest.max(part), ..all },
+    pub(crate) fn to_all(parts: impl Iterator<Item = Delay>) -> Distance {
+        parts.fold(Distance::default(), |all, part| match part.if_up() {
+            None => Distance { lost_parts: all.lost_parts + 1, ..all },
+            Some(part) => Distance { furthest: all.furthest.max(part), ..all },
         })
     }
 

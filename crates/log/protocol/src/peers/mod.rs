@@ -13,11 +13,12 @@
 //! A link that loses or delays large messages adds its *lag* to both the distance and the delay.
 
 mod average;
+mod delay;
 mod distance;
 mod peer;
 mod stalls;
 mod standing_queue;
-mod state;
+
 #[cfg(test)]
 mod tests;
 
@@ -26,12 +27,11 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use self::average::Average;
-pub use self::distance::Distance;
+pub use self::delay::Delay;
+pub use self::distance::{Distance, OUT_OF_REACH};
 use self::peer::Peer;
 use self::stalls::Stalls;
-use self::state::DOWN;
-pub use self::state::OUT_OF_REACH;
-pub(crate) use self::state::State;
+
 use crate::wire::message::Message;
 use crate::{Context, NodeId, Role, Time, timeouts};
 
@@ -164,7 +164,7 @@ impl Pool {
             && self
                 .peers
                 .iter()
-                .any(|peer| peer.silent_since.is_some() && peer.state(cx) != State::Down);
+                .any(|peer| peer.silent_since.is_some() && peer.delay(cx) != Delay::Down);
         self.is_settled = !awaited && cx.has_many_members();
         let asked = self.repeated.unwrap_or(self.last_ping);
         let doubtful = awaited && cx.due(asked + often.min(timeouts::ping_repeat(cx)));
@@ -262,7 +262,7 @@ impl Pool {
             (peer.finished_before < long_ago || is_far) && !self.is_fit(peer.id, cx)
         };
         let is_stuck =
-            move |peer: &&Peer| peer.state(cx) == State::Down || has_room && is_behind(peer);
+            move |peer: &&Peer| peer.delay(cx) == Delay::Down || has_room && is_behind(peer);
         self.peers.iter().filter(is_stuck).map(|peer| peer.id)
     }
 
@@ -271,17 +271,23 @@ impl Pool {
         self.peers.iter().map(|peer| peer.id).filter(|&node| self.keeps_up(node, cx))
     }
 
-    pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Duration, cx: &mut Context) {
+    /// Takes the answer of a peer that is asked only for the sake of the round trip.
+    pub fn on_echo(&mut self, from: NodeId, sent: Time, cx: &mut Context) {
+        self.on_pong(from, sent, Delay::ZERO, cx);
+    }
+
+    pub fn on_pong(&mut self, from: NodeId, sent: Time, backlog: Delay, cx: &mut Context) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
-        let sample = cx.now.since(sent).saturating_add(backlog).min(DOWN);
+        let sample = backlog + cx.now.since(sent);
         // One that comes back may be far behind, however quick it was before it went.
         peer.samples =
-            [sample, if peer.state(cx) != State::Down { peer.samples[0] } else { sample }];
-        peer.usual.add(sample.min(timeouts::longest_counted_delay(cx)));
+            [sample, if peer.delay(cx) != Delay::Down { peer.samples[0] } else { sample }];
+        peer.backlog = backlog;
+        peer.usual.add(sample.at_most(timeouts::longest_counted_delay(cx)));
 
         let round_trip = cx.now.since(sent);
         let [last, before] = peer.round_trips.unwrap_or([round_trip; 2]);
-        peer.standing_queue.add(backlog, cx);
+        peer.standing_queue.add(backlog.at_most(Duration::MAX), cx);
         peer.stalls.on_round_trip(round_trip, [last, before], cx);
         peer.round_trips = Some([round_trip, last]);
         peer.is_remote = from != cx.me;
@@ -305,9 +311,9 @@ impl Pool {
     }
 
     /// Records the distance that a peer reports onwards. Its delay is never less than that.
-    pub fn set_onward(&mut self, node: NodeId, onward: Duration) {
+    pub fn set_onward(&mut self, node: NodeId, onward: Delay) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == node) {
-            peer.onward = onward.min(OUT_OF_REACH);
+            peer.onward = onward.min(Delay::CutOff);
         }
     }
 
@@ -327,69 +333,64 @@ impl Pool {
         self.last_used = Some(cx.now);
     }
 
-    pub fn delay(&self, node: NodeId, cx: &Context) -> Duration {
-        self.peers.iter().find(|peer| peer.id == node).map_or(DOWN, |peer| peer.delay(cx))
-    }
-
-    pub(crate) fn state(&self, node: NodeId, cx: &Context) -> State {
-        State::of(self.delay(node, cx))
-    }
-
-    /// The state of the quickest peer.
-    pub(crate) fn best_state(&self, cx: &Context) -> State {
-        State::of(self.best(cx).1)
+    pub fn delay(&self, node: NodeId, cx: &Context) -> Delay {
+        self.peers.iter().find(|peer| peer.id == node).map_or(Delay::Down, |peer| peer.delay(cx))
     }
 
     /// The delay that the last two pongs of `node` show, however long it has been silent since.
-    pub(crate) fn last_delay(&self, node: NodeId) -> Duration {
+    pub(crate) fn last_delay(&self, node: NodeId) -> Delay {
         let peer = self.peers.iter().find(|peer| peer.id == node);
-        peer.map_or(DOWN, |peer| peer.samples[0].min(peer.samples[1]))
+        peer.map_or(Delay::Down, |peer| peer.samples[0].min(peer.samples[1]))
     }
 
     /// How long `node` last said that work waits there. Zero for a peer that refuses all work.
     pub fn backlog(&self, node: NodeId) -> Duration {
         let peer = self.peers.iter().find(|peer| peer.id == node);
-        peer.map(|peer| peer.samples[0]).filter(|&it| State::is_up(it)).unwrap_or_default()
+        peer.and_then(|peer| peer.samples[0].if_up()).unwrap_or_default()
     }
 
-    /// The backlog that `node` last reported, without the round trip. [`DOWN`] if it is.
-    pub(crate) fn reported_backlog(&self, node: NodeId, cx: &Context) -> Duration {
+    /// The backlog that `node` last reported, without the round trip.
+    pub(crate) fn reported_backlog(&self, node: NodeId, cx: &Context) -> Delay {
         let peer = self.peers.iter().find(|peer| peer.id == node && !peer.is_down(cx));
-        peer.map_or(DOWN, Peer::reported_backlog)
+        peer.map_or(Delay::Down, |peer| peer.backlog)
     }
 
     /// The longest backlog that any of `these` reports, leaving out those that are silent or refuse all
     /// work. One whose connection has just failed counts, since on a bad link that happens all the time.
     pub(crate) fn longest_backlog(&self, these: &[NodeId], cx: &Context) -> Duration {
         let is_heard = |it: &&Peer| these.contains(&it.id) && !it.is_silent(cx);
-        let backlogs = self.peers.iter().filter(is_heard).map(Peer::reported_backlog);
-        backlogs.filter(|&it| State::is_up(it)).max().unwrap_or_default()
+        self.peers
+            .iter()
+            .filter(is_heard)
+            .filter_map(|peer| peer.backlog.if_up())
+            .max()
+            .unwrap_or_default()
     }
 
     /// The least backlog that any peer reports. Zero if they are all down or refuse all work.
     pub fn least_backlog(&self, cx: &Context) -> Duration {
         let least = self.peers.iter().map(|peer| self.reported_backlog(peer.id, cx)).min();
-        least.filter(|&it| State::is_up(it)).unwrap_or_default()
+        least.and_then(Delay::if_up).unwrap_or_default()
     }
 
     /// Each peer's distance without what it reports onwards. It is zero until it has been measured.
-    pub fn links(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
+    pub fn links(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Delay)> {
         self.peers.iter().map(|peer| (peer.id, peer.link(cx)))
     }
 
     /// In a pool of the acceptors, the distance within which there is a read quorum.
-    pub fn to_read_quorum(&self, cx: &Context) -> Duration {
+    pub fn to_read_quorum(&self, cx: &Context) -> Delay {
         let quorum = cx.membership.grid.read_quorum();
-        self.to_columns(quorum, cx).fold(self.to_write_quorum(cx), Duration::max)
+        self.to_columns(quorum, cx).fold(self.to_write_quorum(cx), Delay::max)
     }
 
     /// The same for a write quorum.
-    pub fn to_write_quorum(&self, cx: &Context) -> Duration {
+    pub fn to_write_quorum(&self, cx: &Context) -> Delay {
         self.to_columns(cx.membership.grid.write_quorum, cx).min().unwrap_or_default()
     }
 
     /// For each column, the distance within which `count` of its acceptors are.
-    fn to_columns(&self, count: usize, cx: &Context) -> impl Iterator<Item = Duration> {
+    fn to_columns(&self, count: usize, cx: &Context) -> impl Iterator<Item = Delay> {
         cx.membership.grid.columns.iter().map(move |column| {
             let link = |id| self.peers.iter().find(|peer| peer.id == id).map(|peer| peer.link(cx));
             let mut all: SmallVec<[_; 8]> =
@@ -399,8 +400,8 @@ impl Pool {
     }
 
     /// The least distance to any peer.
-    pub fn nearest(&self, cx: &Context) -> Duration {
-        self.peers.iter().map(|peer| peer.distance(cx)).min().unwrap_or(OUT_OF_REACH)
+    pub fn nearest(&self, cx: &Context) -> Delay {
+        self.peers.iter().map(|peer| peer.distance(cx)).min().unwrap_or(Delay::CutOff)
     }
 
     /// The peers that are hardly further away than the nearest, however busy they are.
@@ -421,12 +422,12 @@ impl Pool {
     }
 
     /// The peers whose links are cut or slow, with their distances.
-    pub fn distant(&self, cx: &Context) -> Vec<(NodeId, Duration)> {
+    pub fn distant(&self, cx: &Context) -> Vec<(NodeId, Delay)> {
         self.links(cx).filter(|&(_, distance)| distance > timeouts::near(cx)).collect()
     }
 
-    /// The quickest peer and its delay, which is [`DOWN`] if all are.
-    pub fn best(&self, cx: &Context) -> (NodeId, Duration) {
+    /// The quickest peer and its delay.
+    pub fn best(&self, cx: &Context) -> (NodeId, Delay) {
         let delays = self.peers.iter().map(|peer| (peer.id, peer.delay(cx)));
         delays.min_by_key(|&(_, delay)| delay).expect("a pool is never empty")
     }
@@ -435,11 +436,11 @@ impl Pool {
     pub fn best_but(&self, these: &[NodeId], cx: &Context) -> Option<NodeId> {
         let others = self.peers.iter().filter(|peer| !these.contains(&peer.id));
         let (delay, quickest) = others.map(|peer| (peer.delay(cx), peer.id)).min()?;
-        (delay < DOWN).then_some(quickest)
+        (delay < Delay::Down).then_some(quickest)
     }
 
     pub fn is_down(&self, cx: &Context) -> bool {
-        self.best_state(cx) == State::Down
+        self.best(cx).1 == Delay::Down
     }
 
     /// For how long no peer has answered a ping.
@@ -470,7 +471,7 @@ impl Pool {
     /// with a queue, and be served late instead of being refused. So a queue that stands at the median
     /// peer takes it away again.
     pub fn room_for_stalls(&self, cx: &Context) -> Duration {
-        let live = self.peers.iter().filter(|peer| peer.state(cx) == State::Up);
+        let live = self.peers.iter().filter(|peer| peer.delay(cx).is_up());
         let mut queues: SmallVec<[_; 8]> = live.map(|peer| peer.standing_queue.get()).collect();
         queues.sort_unstable();
         let standing = queues.get(queues.len() / 2).copied().unwrap_or_default();
@@ -503,7 +504,9 @@ impl Pool {
     /// The same by the means of the last few seconds. A peer that cannot be judged yet does.
     pub fn usually_keeps_up(&self, node: NodeId, cx: &Context) -> bool {
         let best = self.usual_delays(cx).map(|(_, delay)| delay).min();
-        self.usual_delay(node, cx).zip(best).is_none_or(|(usual, best)| keeps_up(usual, best, cx))
+        self.usual_delay(node, cx)
+            .zip(best)
+            .is_none_or(|(usual, best)| keeps_up(Delay::Up(usual), Delay::Up(best), cx))
     }
 
     /// Whether `node` is not far behind the best. For work that cannot simply go to another.
@@ -524,7 +527,7 @@ impl Pool {
     /// The mean delay of `node` over the last few seconds, if it is up and has been pinged enough.
     pub fn usual_delay(&self, node: NodeId, cx: &Context) -> Option<Duration> {
         let peer = self.peers.iter().find(|peer| peer.id == node)?;
-        peer.usual.get().filter(|_| peer.state(cx) != State::Down)
+        peer.usual.get().filter(|_| peer.delay(cx) != Delay::Down)
     }
 
     /// How long it usually takes this node to hear from the best of its peers, counted from when it
@@ -542,7 +545,7 @@ impl Pool {
     }
 
     fn usual_delays(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
-        let live = self.peers.iter().filter(|peer| peer.state(cx) != State::Down);
+        let live = self.peers.iter().filter(|peer| peer.delay(cx) != Delay::Down);
         live.filter_map(|peer| Some((peer.id, peer.usual.get()?)))
     }
 
@@ -580,19 +583,22 @@ impl Pool {
     pub(crate) fn pick_in_overload(&mut self, cx: &Context) -> Option<NodeId> {
         let margin = timeouts::fitness_margin(cx);
         let is_usable = |peer: &Peer| {
-            peer.silence(cx).max(peer.distance(cx)) < margin
+            peer.silence(cx) < margin
+                && peer.distance(cx) < margin
                 && peer.delay(cx) < timeouts::peer_silence(cx)
         };
-        let is_overloaded = |peer: &Peer| is_usable(peer) && peer.reported_backlog() > margin;
+        let is_overloaded = |peer: &Peer| is_usable(peer) && peer.backlog > margin;
         if self.period == 1 || !self.peers.iter().any(is_overloaded) {
             return None;
         }
-        let (best, count) = (self.best(cx).1, self.peers.len());
+        let (most, count) = (timeouts::peer_silence(cx), self.peers.len());
+        let best = self.best(cx).1.at_most(most);
         loop {
             self.turn += 1;
             let peer = &mut self.peers[self.turn % count];
             if is_usable(peer) {
-                peer.credit += (best + margin).div_duration_f32(peer.delay(cx) + margin);
+                peer.credit +=
+                    (best + margin).div_duration_f32(peer.delay(cx).at_most(most) + margin);
                 if peer.credit >= 1.0 {
                     peer.credit -= 1.0;
                     return Some(peer.id);
@@ -632,18 +638,18 @@ impl Pool {
 }
 
 /// Whether `delay` is close enough to the `best` on offer.
-pub(crate) fn keeps_up(delay: Duration, best: Duration, cx: &Context) -> bool {
-    is_within(delay, best * 2 + timeouts::keeping_up_margin(cx), best)
+pub(crate) fn keeps_up(delay: Delay, best: Delay, cx: &Context) -> bool {
+    is_within(delay, best * 2 + timeouts::keeping_up_margin(cx))
 }
 
 /// Whether `delay` is not far behind the `best` on offer.
-pub(crate) fn is_fit(delay: Duration, best: Duration, cx: &Context) -> bool {
-    is_within(delay, best * 3 + timeouts::fitness_margin(cx), best)
+pub(crate) fn is_fit(delay: Delay, best: Delay, cx: &Context) -> bool {
+    is_within(delay, best * 3 + timeouts::fitness_margin(cx))
 }
 
-/// A peer that is down is within no limit while another is up, however slow the `best` is.
-fn is_within(delay: Duration, limit: Duration, best: Duration) -> bool {
-    delay <= limit && (delay < DOWN || best >= DOWN)
+/// If even the best peer refuses work, any that answers is as good.
+fn is_within(delay: Delay, limit: Delay) -> bool {
+    delay <= limit || limit.is_refusing() && delay != Delay::Down
 }
 
 /// Says whether a peer with this `usual` delay takes its turn, and keeps its `credit` up to date.

@@ -3,19 +3,21 @@
 use std::time::Duration;
 
 use super::average::Average;
+use super::delay::Delay;
 use super::stalls::Stalls;
 use super::standing_queue::StandingQueue;
-use super::state::{DOWN, OUT_OF_REACH, State};
 use crate::{Context, NodeId, Time, timeouts};
 
 pub(super) struct Peer {
     pub id: NodeId,
     /// The last two round trips, each with the backlog that the peer reported.
-    pub samples: [Duration; 2],
+    pub samples: [Delay; 2],
+    /// How long it last said that work waits there.
+    pub backlog: Delay,
     /// The last two round trips alone, the latest first.
     pub round_trips: Option<[Duration; 2]>,
     /// The distance that it last reported from itself to the nodes that it needs.
-    pub onward: Duration,
+    pub onward: Delay,
     /// It has finished all that it was sent before this time.
     pub finished_before: Time,
     pub silent_since: Option<Time>,
@@ -37,9 +39,10 @@ impl Peer {
     pub fn new(id: NodeId) -> Peer {
         Peer {
             id,
-            samples: [Duration::ZERO; 2],
+            samples: [Delay::ZERO; 2],
+            backlog: Delay::ZERO,
             round_trips: None,
-            onward: Duration::ZERO,
+            onward: Delay::ZERO,
             is_remote: false,
             gets_bulk: true,
             finished_before: Time::default(),
@@ -65,24 +68,17 @@ impl Peer {
         self.link_down || self.is_silent(cx)
     }
 
-    pub fn reported_backlog(&self) -> Duration {
-        self.samples[0].saturating_sub(self.round_trips.unwrap_or_default()[0])
-    }
-
-    pub fn state(&self, cx: &Context) -> State {
-        State::of(self.delay(cx))
-    }
-
-    pub fn delay(&self, cx: &Context) -> Duration {
+    pub fn delay(&self, cx: &Context) -> Delay {
         if self.is_down(cx) {
-            return DOWN;
+            return Delay::Down;
         }
         // The better of two samples, so that one hiccup moves no traffic.
-        let usual = self.silence(cx).max(self.samples[0].min(self.samples[1])).max(self.onward);
+        let usual =
+            self.samples[0].min(self.samples[1]).max(Delay::Up(self.silence(cx))).max(self.onward);
         match self.lag(cx) {
             Duration::ZERO => usual,
             // Enough to be unfit beside a peer with the same backlog, however slow the disks are.
-            lag => usual + lag + usual.min(lag * 10) * 2,
+            lag => usual + lag + usual.at_most(lag * 10) * 2,
         }
     }
 
@@ -90,12 +86,12 @@ impl Peer {
         if self.gets_bulk && cx.lags(self.id) { timeouts::lag_penalty(cx) } else { Duration::ZERO }
     }
 
-    pub fn distance(&self, cx: &Context) -> Duration {
-        OUT_OF_REACH.min(self.link(cx) + self.onward)
+    pub fn distance(&self, cx: &Context) -> Delay {
+        self.link(cx) + self.onward
     }
 
-    pub fn link(&self, cx: &Context) -> Duration {
+    pub fn link(&self, cx: &Context) -> Delay {
         let [last, before] = self.round_trips.unwrap_or_default();
-        if self.is_down(cx) { OUT_OF_REACH } else { last.min(before) + self.lag(cx) }
+        if self.is_down(cx) { Delay::CutOff } else { Delay::Up(last.min(before) + self.lag(cx)) }
     }
 }

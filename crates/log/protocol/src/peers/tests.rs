@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use super::Pool;
+use super::{Delay, Pool};
 use crate::testing::two_proxies;
 use crate::wire::message::Message;
 use crate::{Context, Effect, NodeId};
@@ -10,11 +10,11 @@ fn one_slow_answer_moves_no_work_unless_it_is_the_first_of_a_peer_that_was_down(
     let (mut cx, peers) = (two_proxies(), [NodeId(1), NodeId(2)]);
     for was_down in [false, true] {
         let mut pool = Pool::new(peers, 1, &cx);
-        peers.into_iter().for_each(|peer| pool.on_pong(peer, cx.now, Duration::ZERO, &mut cx));
+        peers.into_iter().for_each(|peer| pool.on_pong(peer, cx.now, Delay::ZERO, &mut cx));
         if was_down {
             pool.on_link_down(peers[0]);
         }
-        pool.on_pong(peers[0], cx.now, Duration::from_secs(1), &mut cx);
+        pool.on_pong(peers[0], cx.now, Delay::Up(Duration::from_secs(1)), &mut cx);
         assert_eq!(pool.keeps_up(peers[0], &cx), !was_down);
     }
 }
@@ -24,12 +24,12 @@ fn a_peer_whose_answers_cannot_leave_is_stuck_beside_one_whose_can() {
     let (mut cx, peers) = (two_proxies(), [NodeId(1), NodeId(2)]);
     let mut pool = Pool::new(peers, 1, &cx);
     for peer in peers {
-        pool.on_pong(peer, cx.now, Duration::ZERO, &mut cx);
+        pool.on_pong(peer, cx.now, Delay::ZERO, &mut cx);
         pool.on_finished(peer, cx.now);
     }
-    pool.set_onward(peers[0], Duration::from_secs(1));
+    pool.set_onward(peers[0], Delay::Up(Duration::from_secs(1)));
     assert_eq!(Vec::from_iter(pool.stuck(&cx)), [peers[0]]);
-    pool.set_onward(peers[1], Duration::from_secs(1));
+    pool.set_onward(peers[1], Delay::Up(Duration::from_secs(1)));
     assert_eq!(pool.stuck(&cx).count(), 0);
 }
 
@@ -46,7 +46,7 @@ fn one_of_many() -> (Pool, Context) {
 fn an_overload_is_shared_by_backlog_and_does_not_all_go_to_an_idle_peer() {
     let (mut pool, mut cx) = one_of_many();
     for (peer, backlog_ms) in THREE.into_iter().zip([0, 75, 900]).cycle().take(6) {
-        pool.on_pong(peer, cx.now, Duration::from_millis(backlog_ms), &mut cx);
+        pool.on_pong(peer, cx.now, Delay::Up(Duration::from_millis(backlog_ms)), &mut cx);
     }
     let picks = Vec::from_iter((0..100).filter_map(|_| pool.pick_in_overload(&cx)));
     assert_eq!(THREE.map(|peer| picks.iter().filter(|&&it| it == peer).count()), [80, 20, 0]);
@@ -67,7 +67,7 @@ fn a_slow_peer_in_a_large_cluster_costs_one_more_ping_and_none_to_the_others() {
         let now = cx.now + Duration::from_millis(10);
         cx.now = now;
         for (_, from, sent) in pongs.extract_if(.., |pong| pong.0 <= now) {
-            pool.on_pong(from, sent, Duration::ZERO, &mut cx);
+            pool.on_pong(from, sent, Delay::ZERO, &mut cx);
         }
     }
     assert_eq!(pings, [1, 1, 2]);
@@ -92,7 +92,7 @@ fn pings_that_queue_behind_each_other_are_no_sign_of_congestion() {
         for millis in [1, 10, 10, 10] {
             let sent = pool.on_pinged(&cx);
             cx.now = cx.now + Duration::from_millis(millis);
-            (1..=peers).for_each(|id| pool.on_pong(NodeId(id), sent, Duration::ZERO, &mut cx));
+            (1..=peers).for_each(|id| pool.on_pong(NodeId(id), sent, Delay::ZERO, &mut cx));
         }
         assert_eq!(cx.stretch() > 1.0, is_stretched);
     }
@@ -106,8 +106,8 @@ fn a_peer_in_the_own_zone_is_preferred_only_while_it_is_about_as_steady_as_the_o
         pool.in_own_zone.push(NodeId(1));
         // The last two answers are prompt.
         for late_ms in [stall_ms, 0, 0].repeat(20) {
-            pool.on_pong(NodeId(1), cx.now, Duration::from_millis(late_ms), &mut cx);
-            pool.on_pong(NodeId(2), cx.now, Duration::ZERO, &mut cx);
+            pool.on_pong(NodeId(1), cx.now, Delay::Up(Duration::from_millis(late_ms)), &mut cx);
+            pool.on_pong(NodeId(2), cx.now, Delay::ZERO, &mut cx);
         }
         let picks = (0..99).filter(|_| pool.pick_in_own_zone(&cx) == NodeId(1)).count();
         assert!(expected_picks.contains(&picks), "{picks} picks with stalls of {stall_ms} ms");
@@ -122,7 +122,7 @@ fn stall_time_ms(round_trips_ms: [&[u64]; 3]) -> u128 {
         cx.now = cx.now + Duration::from_millis(100);
         for (peer, all) in THREE.into_iter().zip(round_trips_ms) {
             let sent = cx.now.before(Duration::from_millis(all[turn % all.len()]));
-            pool.on_pong(peer, sent, Duration::from_secs(1), &mut cx);
+            pool.on_pong(peer, sent, Delay::Up(Duration::from_secs(1)), &mut cx);
         }
     }
     pool.stall_time(&cx).as_millis()
@@ -145,7 +145,7 @@ fn unsteady_after(round_trips_ms: &[[u64; 5]]) -> Vec<u32> {
         cx.now = cx.now + Duration::from_millis(300);
         for (proxy, all) in (1..).map(NodeId).zip(round_trips_ms) {
             let sent = cx.now.before(Duration::from_millis(all[turn]));
-            pool.on_pong(proxy, sent, Duration::ZERO, &mut cx);
+            pool.on_pong(proxy, sent, Delay::ZERO, &mut cx);
         }
     }
     (1..=3).filter(|&proxy| pool.is_unsteady(NodeId(proxy), &cx)).collect()

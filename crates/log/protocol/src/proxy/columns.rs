@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridlog_flow::RetryBudget;
 use smallvec::SmallVec;
 
-use crate::peers::{self, Pool, State};
+use crate::peers::{self, Delay, Pool};
 use crate::{Context, NodeId, timeouts};
 
 pub(super) struct Columns {
@@ -77,11 +77,11 @@ impl Columns {
     /// a link is full.
     pub fn usual(&self, cx: &Context) -> Duration {
         let recent = self.rounds[0].min(self.rounds[1]) / 2;
-        self.quickest(cx).max(recent).min(timeouts::longest_expected_round(cx))
+        self.quickest(cx).max(Delay::Up(recent)).at_most(timeouts::longest_expected_round(cx))
     }
 
     /// About how long a vote takes in the best column.
-    pub fn quickest(&self, cx: &Context) -> Duration {
+    pub fn quickest(&self, cx: &Context) -> Delay {
         let columns = 0..cx.membership.grid.columns.len();
         columns.map(|column| self.delay(column, cx)).min().expect("a grid has a column")
     }
@@ -91,12 +91,12 @@ impl Columns {
         let columns = 0..cx.membership.grid.columns.len();
         let reported = |node| self.pool.reported_backlog(node, cx);
         let least = columns.map(|column| of_write_quorum(column, reported, cx)).min();
-        least.filter(|&it| State::is_up(it)).unwrap_or_default()
+        least.and_then(Delay::if_up).unwrap_or_default()
     }
 
     /// Whether too few of its acceptors are up, or have room on their disks, to make a write quorum.
     pub fn is_down(&self, column: usize, cx: &Context) -> bool {
-        !State::is_up(self.delay(column, cx))
+        !self.delay(column, cx).is_up()
     }
 
     /// Whether it is not far behind the best column.
@@ -106,7 +106,7 @@ impl Columns {
 
     /// Whether no column has a write quorum with room on its disks.
     pub fn are_full(&self, cx: &Context) -> bool {
-        matches!(State::of(self.quickest(cx)), State::Full | State::OutOfReach)
+        self.quickest(cx).is_refusing()
     }
 
     /// Whether every write quorum is behind a link that loses or delays large messages.
@@ -123,7 +123,7 @@ impl Columns {
     /// While values queue at the acceptors, the fit column that has the least to do. Pings show a
     /// queue on a disk only after it has formed, and one on a link not at all. Columns that took turns
     /// by them would be swamped and idle by turns.
-    fn least_loaded(&self, best: Duration, cx: &Context) -> Option<usize> {
+    fn least_loaded(&self, best: Delay, cx: &Context) -> Option<usize> {
         let is_queueing = self.usual(cx) > timeouts::keeping_up_margin(cx)
             && self.voting_bytes.iter().any(|&bytes| bytes > cx.settings.quantum_bytes());
         let columns = (0..self.voting_bytes.len()).filter(|_| is_queueing);
@@ -167,10 +167,12 @@ impl Columns {
 
     /// An acceptor whose link lags counts as much later than the column's slowest disk. Otherwise a proxy
     /// that gets nothing through would look as good as one that gets values chosen by way of that disk.
-    fn delay(&self, column: usize, cx: &Context) -> Duration {
+    fn delay(&self, column: usize, cx: &Context) -> Delay {
         let slowest = || self.pool.longest_backlog(&cx.membership.grid.columns[column], cx);
         let delay = |node| match cx.lags(node) {
-            true => self.pool.delay(node, cx).max(timeouts::lag_beside_disk(slowest(), cx)),
+            true => {
+                self.pool.delay(node, cx).max(Delay::Up(timeouts::lag_beside_disk(slowest(), cx)))
+            }
             false => self.pool.delay(node, cx),
         };
         of_write_quorum(column, delay, cx)
@@ -178,7 +180,7 @@ impl Columns {
 }
 
 /// The delay of the last acceptor of a column that a write quorum would have to wait for.
-fn of_write_quorum(column: usize, delay: impl Fn(NodeId) -> Duration, cx: &Context) -> Duration {
+fn of_write_quorum(column: usize, delay: impl Fn(NodeId) -> Delay, cx: &Context) -> Delay {
     let grid = &cx.membership.grid;
     let mut delays: SmallVec<[_; 8]> = grid.columns[column].iter().copied().map(delay).collect();
     *delays.select_nth_unstable(grid.write_quorum - 1).1

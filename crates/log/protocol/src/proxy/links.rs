@@ -5,10 +5,9 @@
 //! proxy adds the leader's answer to its pongs.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use crate::fan_out::groups::{Group, divide};
-use crate::peers::{OUT_OF_REACH, Pool, idle_ping_period};
+use crate::peers::{Delay, Pool, idle_ping_period};
 use crate::wire::message::{Message, ProxyDistances, Reach};
 use crate::{Ballot, Context, NodeId, Role, Time, timeouts};
 
@@ -16,7 +15,7 @@ pub(super) struct Links {
     pub replicas: Pool,
     groups: Vec<Group>,
     /// The distance that the leader of `ballot` last gave this proxy, and until when that holds.
-    distance: Duration,
+    distance: Delay,
     ballot: Ballot,
     until: Time,
     /// When a batcher last said that it was in touch with this proxy, or the proxy started.
@@ -50,7 +49,7 @@ impl Links {
     pub fn on_leaders_ping(&mut self, distances: &ProxyDistances, cx: &Context) {
         if distances.ballot >= self.ballot || cx.now >= self.until {
             let own = distances.distant.iter().find(|&&(node, _)| node == cx.me);
-            self.distance = own.map_or(Duration::ZERO, |&(_, distance)| distance);
+            self.distance = own.map_or(Delay::ZERO, |&(_, distance)| distance);
             (self.ballot, self.until) = (distances.ballot, cx.now + distances.lifetime);
         }
     }
@@ -87,8 +86,8 @@ impl Links {
         Reach { has_batcher, shards: self.near.0, replicas: self.near.1 }
     }
 
-    pub fn distance(&self, cx: &Context) -> Duration {
-        if cx.now < self.until { self.distance } else { OUT_OF_REACH }
+    pub fn distance(&self, cx: &Context) -> Delay {
+        if cx.now < self.until { self.distance } else { Delay::CutOff }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::peers::{Pool, State};
+use crate::peers::{Delay, Pool};
 use crate::survey::fetch_whole;
 use crate::wire::message::Message;
 use crate::{Ballot, Context, Mark, NodeId, Role, Slot, Ticket, Time, timeouts};
@@ -47,6 +47,6 @@ impl Recovery {
 
     /// Whether the answer may be crossing a slow link.
     pub fn is_in_transit(&self, acceptors: &Pool, cx: &Context) -> bool {
-        cx.lags(self.holder) && acceptors.state(self.holder, cx) != State::Down
+        cx.lags(self.holder) && acceptors.delay(self.holder, cx) != Delay::Down
     }
 }

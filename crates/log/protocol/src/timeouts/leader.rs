@@ -5,6 +5,7 @@ use std::time::Duration;
 use gridlog_flow::Backoff;
 
 use crate::Context;
+use crate::peers::Delay;
 
 /// How long a probe that has a quorum still waits for the other acceptors.
 pub(crate) fn probe_settling(cx: &Context) -> Duration {
@@ -60,8 +61,8 @@ pub(crate) fn stall_grace(disks: Duration, cx: &Context) -> Duration {
 
 /// A proxy leader that lags the others gets slots after all, once it alone has asked for this long.
 /// One whose window is full asks again only after a round of `voting`, which may wait for two syncs.
-pub(crate) fn last_resort_wait(voting: Duration, cx: &Context) -> Duration {
-    cx.patience() * 10 + voting.min(super::longest_light_round(cx)) * 2
+pub(crate) fn last_resort_wait(voting: Delay, cx: &Context) -> Duration {
+    cx.patience() * 10 + voting.at_most(super::longest_light_round(cx)) * 2
 }
 
 /// A leader takes no new ballot for a recovering acceptor until it has led for this long.

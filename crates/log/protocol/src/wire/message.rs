@@ -21,6 +21,7 @@ use super::vote::{Vote, VoteHeader};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::membership::Unserved;
+use crate::peers::Delay;
 use crate::roster::Roster;
 use crate::{
     Ballot, ConnId, Cost, Epoch, Fingerprint, FormatId, Incarnation, LogId, Mark, Membership,
@@ -242,12 +243,12 @@ pub enum ToBatcher {
     Pong {
         role: Role,
         sent: Time,
-        backlog: Duration,
+        backlog: Delay,
         over_budget: Vec<Principal>,
         /// Its [distance](crate::peers) from the nodes that it needs.
-        onward: Duration,
+        onward: Delay,
         /// The unbatchers that are not near a replica, with their distances from it.
-        distant: Vec<(NodeId, Duration)>,
+        distant: Vec<(NodeId, Delay)>,
         unfinished: Unfinished,
         grant: Grant,
         /// From a replica: how much memory this batcher's unlogged writes may come to take there.
@@ -294,7 +295,7 @@ pub enum ToLeader {
     /// first slot that it has in hand. That slot's value `is_in_transit` while it crosses a slow link.
     ProxyPong {
         sent: Time,
-        backlog: Duration,
+        backlog: Delay,
         working_on: Option<(Ballot, Slot)>,
         reach: Reach,
         is_in_transit: bool,
@@ -304,7 +305,7 @@ pub enum ToLeader {
     /// From a proxy, in answer to [`ToProxy::ActiveProxies`]: how much it has lately been sending.
     ProxyLoad { bytes_per_second: u64 },
     /// From a standby, with how long it would take to get a value chosen: now, and usually.
-    Ping { delay: Duration, usual: Option<Duration>, reach: LeaderReach },
+    Ping { delay: Delay, usual: Option<Duration>, reach: LeaderReach },
     /// From an acceptor that was sent [`Message::AskEcho`].
     Echo { sent: Time },
     /// From a leader whose log is moving.
@@ -359,7 +360,7 @@ pub struct ProxyDistances {
     /// A leader that is cut off may not know that it has been replaced.
     pub ballot: Ballot,
     /// The proxies that are not near the leader, or that reach fewer replicas than others do.
-    pub distant: Vec<(NodeId, Duration)>,
+    pub distant: Vec<(NodeId, Delay)>,
     /// A proxy that hears nothing more for this long is cut off from the leader.
     pub lifetime: Duration,
 }
@@ -432,8 +433,8 @@ pub enum ToProxy {
     LeaderPing { sent: Time, distances: Option<ProxyDistances> },
     /// From a replica that was sent [`Message::AskEcho`].
     Echo { sent: Time },
-    /// From an acceptor that can vote. `backlog` is how long its disk takes: very long if full.
-    Pong { sent: Time, backlog: Duration },
+    /// From an acceptor that can vote. `backlog` is how long its disk takes.
+    Pong { sent: Time, backlog: Delay },
     /// From an acceptor, once the vote is on disk. It tells the replicas too.
     Voted(Assignment),
     /// From a replica that cannot count enough votes: say which of your payloads are chosen in slots
@@ -527,7 +528,7 @@ pub enum ToReplica {
     /// From an unbatcher, or from a batcher with what its tenants have asked of the shard.
     Ping { sent: Time, usage: Vec<Usage> },
     /// From a proxy, as in [`ToBatcher::Pong`]. The leader would like batches to go to the `active`.
-    Pong { sent: Time, backlog: Duration, onward: Duration, active: Option<Vec<NodeId>> },
+    Pong { sent: Time, backlog: Delay, onward: Delay, active: Option<Vec<NodeId>> },
     /// From an acceptor or an unbatcher that was sent [`Message::AskEcho`].
     Echo { sent: Time },
     /// From a peer of the same shard: its recent state hashes.

@@ -12,7 +12,7 @@ use crate::harness::{Cluster, GRID, MAJORITY, Sent, Shape};
 fn last_pong(c: &Cluster, proxy: &str) -> (Duration, Duration) {
     match c.sent(&format!("{proxy} > b1 Pong")).pop().unwrap().envelope.message {
         Message::Batcher(ToBatcher::Pong { role: Role::Proxy, backlog, grant, .. }) => {
-            (backlog, grant.horizon)
+            (backlog.if_up().expect("it is up"), grant.horizon)
         }
         other => panic!("{other:?}"),
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::peers::OUT_OF_REACH;
+use gridlog_protocol::peers::{Delay, OUT_OF_REACH};
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::message::{Message, ToBatcher, ToLeader, ToProxy};
 use gridlog_protocol::{Note, Role, Time};
@@ -351,7 +351,7 @@ fn proxies_ignore_a_leader_that_does_not_know_that_it_was_replaced() {
     let pong = c.sent("p1 > b1 Pong").pop().expect("it answers at once");
     assert!(matches!(
         pong.message(),
-        Message::Batcher(ToBatcher::Pong { onward: Duration::ZERO, .. })
+        Message::Batcher(ToBatcher::Pong { onward: Delay::ZERO, .. })
     ));
 }
 
@@ -374,7 +374,7 @@ fn a_replica_that_can_submit_no_votes_is_worse_than_any_backlog_of_its_peers() {
     let pong = c.next("r1 > b1 Pong");
     assert!(matches!(
         pong.message(),
-        Message::Batcher(ToBatcher::Pong { onward: OUT_OF_REACH, .. })
+        Message::Batcher(ToBatcher::Pong { onward: Delay::CutOff, .. })
     ));
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::access::{Credentials, Rights};
-use gridlog_protocol::peers::OUT_OF_REACH;
+use gridlog_protocol::peers::Delay;
 use gridlog_protocol::wire::frontend::{Refusal, Request};
 use gridlog_protocol::wire::grant::{Grant, Unfinished, Usage};
 use gridlog_protocol::wire::message::{Message, ToBatcher, ToProxy, ToReplica};
@@ -55,14 +55,14 @@ fn grant(c: &mut Cluster, replica: &str, writes: usize) {
 
 fn pong(c: &mut Cluster, replica: &str, backlog: Duration, out_of_reach: &[&str], grant: Grant) {
     let (role, sent, over_budget) = (Role::Replica, c.host("b1").cx.now, Vec::new());
-    let distant = out_of_reach.iter().map(|name| (c.id(name), OUT_OF_REACH)).collect();
+    let distant = out_of_reach.iter().map(|name| (c.id(name), Delay::CutOff)).collect();
     let pong = ToBatcher::Pong {
         unfinished: Unfinished { common: backlog, ..Default::default() },
         role,
         sent,
-        backlog,
+        backlog: Delay::Up(backlog),
         over_budget,
-        onward: Duration::ZERO,
+        onward: Delay::ZERO,
         distant,
         grant,
         room_bytes: None,
@@ -277,9 +277,9 @@ fn what_a_node_grants_as_a_proxy_leader_does_not_replace_what_it_grants_as_a_rep
         unfinished: Default::default(),
         role: Role::Proxy,
         sent: c.host("b1").cx.now,
-        backlog: Duration::ZERO,
+        backlog: Delay::ZERO,
         over_budget: Vec::new(),
-        onward: Duration::ZERO,
+        onward: Delay::ZERO,
         distant: Vec::new(),
         grant: grant_of(1000),
         room_bytes: None,
@@ -581,9 +581,9 @@ fn a_flood_that_waits_for_a_shard_is_reported_to_the_log_too_if_that_is_full() {
         unfinished: Default::default(),
         role: Role::Proxy,
         sent: c.host("b1").cx.now,
-        backlog: Duration::ZERO,
+        backlog: Delay::ZERO,
         over_budget: Vec::new(),
-        onward: Duration::ZERO,
+        onward: Delay::ZERO,
         distant: Vec::new(),
         room_bytes: None,
         grant: Grant {
@@ -615,9 +615,9 @@ fn writes_do_not_queue_for_another_second_when_their_overload_moves_from_the_sha
             unfinished: Default::default(),
             role: Role::Proxy,
             sent: c.host("b1").cx.now,
-            backlog: Duration::ZERO,
+            backlog: Delay::ZERO,
             over_budget: Vec::new(),
-            onward: Duration::ZERO,
+            onward: Delay::ZERO,
             distant: Vec::new(),
             room_bytes: None,
             grant: Grant { others: price::logged(1) * in_log, ..grant_of(0) },

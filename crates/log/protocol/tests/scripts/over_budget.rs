@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlog_protocol::peers::Delay;
 use gridlog_protocol::wire::frontend::{NO_FLOOR, Refusal, Request};
 use gridlog_protocol::wire::grant::Grant;
 use gridlog_protocol::wire::message::{Message, ToBatcher};
@@ -15,14 +16,14 @@ const TENANT: Principal = Principal(0);
 const REFUSED: Reply = Reply::Refused(Refusal::TooManyResults);
 
 fn report(c: &mut Cluster, replica: &str, over_budget: &[Principal]) {
-    let (sent, backlog, over_budget) = (c.host("b1").cx.now, Duration::ZERO, over_budget.to_vec());
+    let (sent, backlog, over_budget) = (c.host("b1").cx.now, Delay::ZERO, over_budget.to_vec());
     let pong = ToBatcher::Pong {
         unfinished: Default::default(),
         role: Role::Replica,
         sent,
         backlog,
         over_budget,
-        onward: Duration::ZERO,
+        onward: Delay::ZERO,
         distant: Vec::new(),
         grant: Grant {
             windows: Vec::new(),

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use gridlog_protocol::peers::Pool;
+use gridlog_protocol::peers::{Delay, Pool};
 use gridlog_protocol::wire::message::{Message, ToProxy};
 use gridlog_protocol::{Context, Epoch, NodeId, Role, Time, timeouts};
 
@@ -46,8 +46,8 @@ impl Links {
     }
 
     pub fn on_echo(&mut self, from: NodeId, sent: Time, cx: &mut Context) {
-        self.acceptors.on_pong(from, sent, Duration::ZERO, cx);
-        self.unbatchers.on_pong(from, sent, Duration::ZERO, cx);
+        self.acceptors.on_echo(from, sent, cx);
+        self.unbatchers.on_echo(from, sent, cx);
     }
 
     pub fn on_link_down(&mut self, peer: NodeId) {
@@ -76,15 +76,14 @@ impl Links {
     /// Zero if those are full or down, since a log that has stopped is not a slow one.
     pub fn log_delay(&self, cx: &Context) -> Duration {
         let (quickest, delay) = self.proxies.best(cx);
-        delay.min(self.proxies.backlog(quickest))
+        delay.at_most(self.proxies.backlog(quickest))
     }
 
     /// How late slots get here. If only the proxies or only the acceptors are out of reach, the others
     /// can still supply them. But nothing can stand in for a proxy to take this replica's votes.
-    pub fn distance_from_log(&self, cx: &Context) -> Duration {
+    pub fn distance_from_log(&self, cx: &Context) -> Delay {
         let active = self.proxies.links(cx).filter(|(node, _)| self.active.contains(node));
-        let sources =
-            active.map(|(_, it)| it).fold(self.acceptors.to_read_quorum(cx), Duration::max);
-        sources.min(timeouts::repair_delay(cx)).max(self.proxies.nearest(cx))
+        let sources = active.map(|(_, it)| it).fold(self.acceptors.to_read_quorum(cx), Delay::max);
+        sources.min(Delay::Up(timeouts::repair_delay(cx))).max(self.proxies.nearest(cx))
     }
 }

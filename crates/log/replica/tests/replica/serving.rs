@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_kv::{Answer, Op};
+use gridlog_protocol::peers::Delay;
 use gridlog_protocol::wire::frontend::{Refusal, Response};
 use gridlog_protocol::wire::message::*;
 use gridlog_protocol::wire::value::{Batch, Body};
@@ -50,7 +51,7 @@ impl Shard {
         self.tell(0, ToReplica::Ping { sent: Time(0), usage: Vec::new() });
         self.run_for(PATIENCE / 4);
         self.outbox.iter().find_map(|(_, message)| match message {
-            Message::Batcher(ToBatcher::Pong { backlog, .. }) => Some(*backlog),
+            Message::Batcher(ToBatcher::Pong { backlog, .. }) => backlog.if_up(),
             _ => None,
         })
     }
@@ -98,9 +99,9 @@ fn a_read_waits_for_as_long_as_slow_disks_need_to_choose_its_watermark_but_not_f
     let run_with_slow_votes = |shard: &mut Shard, span: Duration| {
         let end = shard.now() + span;
         while shard.now() < end {
-            let (sent, onward) = (shard.now(), Duration::ZERO);
+            let (sent, onward) = (shard.now(), Delay::ZERO);
             for proxy in PROXIES {
-                let pong = ToReplica::Pong { sent, backlog: sync, onward, active: None };
+                let pong = ToReplica::Pong { sent, backlog: Delay::Up(sync), onward, active: None };
                 shard.network.push_back((proxy, NodeId(0), Message::Replica(pong)));
             }
             shard.tick();

@@ -2,6 +2,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gridlog_protocol::memory::{MemoryReport, Restriction};
+use gridlog_protocol::peers::Delay;
 use gridlog_protocol::testing::{proxies, two_proxies};
 use gridlog_protocol::wire::message::{Envelope, Message, ToProxy};
 use gridlog_protocol::wire::value::Batch;
@@ -63,7 +64,7 @@ fn no_vote_goes_to_a_proxy_that_is_dead_or_cannot_get_it_chosen() {
             it.links.active = vec![bad];
             match is_dead {
                 true => it.links.on_link_down(bad),
-                false => it.links.proxies.set_onward(bad, Duration::from_millis(60)),
+                false => it.links.proxies.set_onward(bad, Delay::Up(Duration::from_millis(60))),
             }
             for event in [FRESH, REPEAT, REPEAT, FRESH, FRESH, REPEAT] {
                 assert_eq!(it.target_of(event), Some(good));
@@ -183,7 +184,7 @@ fn large_votes_are_not_repeated_while_a_copy_may_be_on_the_link_or_in_a_long_que
     it.cx.effects.clear();
     for _ in 0..50 {
         let (now, backlog) = (it.cx.now, it.cx.now.since(Default::default()));
-        it.links.proxies.on_pong(NodeId(1), now, backlog, &mut it.cx);
+        it.links.proxies.on_pong(NodeId(1), now, Delay::Up(backlog), &mut it.cx);
         WAIT(&mut it);
         it.submitter.submit_late(Vec::new(), &it.links.proxies, &mut it.cx);
     }
