@@ -123,7 +123,12 @@ pub struct Sizes {
 impl Sizes {
     /// For a record of format 4, in which `rest_bytes` follow the grant.
     #[inline(always)]
-    fn of(flags: Flags, size_field: Range<usize>, times_at: usize, rest_bytes: usize) -> Sizes {
+    pub(super) fn of(
+        flags: Flags,
+        size_field: Range<usize>,
+        times_at: usize,
+        rest_bytes: usize,
+    ) -> Sizes {
         let if_set = |flag, bytes| bytes * usize::from(flags.has(flag));
         let moved_at = if_set(Kind::Directory as u8, size_field.end - size_field.start - 1);
         let dates = DATE_BYTES + if_set(Flags::CTIME, DATE_BYTES);

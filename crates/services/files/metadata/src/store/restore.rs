@@ -13,11 +13,14 @@ use serde::Deserialize;
 
 use super::PackBuffer;
 use super::checkpoint::{FORMAT, Limits, MAX_BLOCK_BYTES};
-use super::{Directory, DirectoryId, Packed, Record, Store, Summary, Usage};
+use super::plain_item::PlainItem;
+use super::{Directory, DirectoryId, Packed, Record, Store, Summary, Usage, seed_of};
 use crate::api::{Kind, MAX_NUMBER};
 use crate::hidden::is_hidden;
 use crate::path::is_encoded_name;
-use crate::tree::{FILLED_VALUE_BYTES, LeafBuilder, OutOfOrder, Page};
+use crate::tree::{
+    FILLED_VALUE_BYTES, LONGEST_WITH_ONE_BYTE_OF_LENGTH, LeafBuilder, OutOfOrder, Page,
+};
 
 const SHEAF_BYTES: usize = 256 << 10;
 /// Most partitions are smaller than this many sheaves, and start no thread.
@@ -180,7 +183,7 @@ impl Skimmer {
             return Err(damaged("something follows the last directory"));
         }
         let mut rest = &items[at..];
-        let name: &[u8] = take(&mut rest)?;
+        let name = take_name(&mut rest)?;
         if name.is_empty() {
             self.end_run(at);
             self.parent.0 += 1;
@@ -249,7 +252,7 @@ impl Sheaf {
     fn build(&self) -> io::Result<Built> {
         let (mut built, mut leaf) = (Built::default(), LeafBuilder::default());
         for run in &self.runs {
-            let used = run.build(&self.items[run.items.clone()], &mut leaf, &mut built)?;
+            let used = run.build(&self.items[run.items.start..], &mut leaf, &mut built)?;
             built.leaves.push((run.parent, leaf.finish(), used));
         }
         Ok(built)
@@ -257,6 +260,7 @@ impl Sheaf {
 }
 
 impl Run {
+    /// `items` begin with its own, and go on to the end of the sheaf.
     fn build(
         &self,
         mut items: &[u8],
@@ -264,9 +268,17 @@ impl Run {
         Built { summary, leased, .. }: &mut Built,
     ) -> io::Result<Usage> {
         let (mut used, mut children) = (Usage::ZERO, (self.first_child.0..).map(DirectoryId));
-        let mut buffer = PackBuffer::default();
-        while !items.is_empty() {
-            let name: &[u8] = take(&mut items)?;
+        let (mut buffer, later_bytes) = (PackBuffer::default(), items.len() - self.items.len());
+        while items.len() > later_bytes {
+            if self.parent != DirectoryId::ROOT
+                && let Some(PlainItem { name, record, sizes, size, rest }) = PlainItem::read(items)
+            {
+                (used, items) = (used + Usage { names: 1, bytes: size }, rest);
+                summary.add(Summary::with_seed(seed_of(self.parent_id, name), name, record, sizes));
+                leaf.push(name, record.0).map_err(out_of_order)?;
+                continue;
+            }
+            let name = take_name(&mut items)?;
             let (encoded, record) = (items, take::<Record>(&mut items)?);
             let encoded = &encoded[..encoded.len() - items.len()];
             let is_stray_file = !record.is_directory() && self.parent == DirectoryId::ROOT;
@@ -289,7 +301,7 @@ impl Run {
                 leased.push((self.parent, name.to_vec(), record));
             }
         }
-        Ok(used)
+        if items.len() == later_bytes { Ok(used) } else { Err(garbled()) }
     }
 }
 
@@ -307,6 +319,18 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> io::Result<T> {
     let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| garbled())?;
     *bytes = rest;
     Ok(value)
+}
+
+#[inline(always)]
+fn take_name<'a>(items: &mut &'a [u8]) -> io::Result<&'a [u8]> {
+    match items.split_first() {
+        Some((&length, rest)) if usize::from(length) <= LONGEST_WITH_ONE_BYTE_OF_LENGTH => {
+            let name;
+            (name, *items) = rest.split_at_checked(length.into()).ok_or_else(garbled)?;
+            Ok(name)
+        }
+        _ => take(items),
+    }
 }
 
 fn read_array<const N: usize>(from: &mut dyn BufRead) -> io::Result<[u8; N]> {
