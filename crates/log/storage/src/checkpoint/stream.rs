@@ -19,6 +19,9 @@ pub const SNAPSHOT_FORMAT: Format = Format { kind: *b"glimages", version: 3 };
 /// The format before files had headers and manifests had floors. Only a restore reads it.
 pub const SNAPSHOT_FORMAT_2: Format = Format { version: 2, ..SNAPSHOT_FORMAT };
 const BLOCK_BYTES: usize = 256 << 10;
+/// A file that is being read leaves the page cache in steps of this size, so that the next bytes reuse its
+/// pages. A load would otherwise touch twice the memory, and make the system reclaim and compact.
+const EVICTED_BYTES: u64 = 4 << 20;
 
 /// The first frame of a file. It is apart from the contents, so that it outlasts damage to them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -318,6 +321,9 @@ impl<D: File> Read for Hashed<D> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let read = read_with_retries(&self.file, self.offset, buffer)
             .inspect_err(|error| self.met_unreadable |= is_unreadable(error))?;
+        if self.offset % EVICTED_BYTES + read as u64 >= EVICTED_BYTES {
+            self.file.evict_before(self.offset);
+        }
         self.offset += read as u64;
         self.hash.write(&buffer[..read]);
         Ok(read)

@@ -150,6 +150,9 @@ pub trait File: Send + Sync + 'static {
     /// Hints that what has been synced will not be read soon, and need not stay in memory.
     fn evict(&self) {}
 
+    /// The same for the bytes before `offset` only, which leaves what the system has read ahead.
+    fn evict_before(&self, _offset: u64) {}
+
     /// Hints that no more should be read than is asked for. The system may otherwise read many
     /// megabytes ahead, while others' syncs wait.
     fn read_sparingly(&self) {}

@@ -241,6 +241,13 @@ impl File for RealFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn evict_before(&self, offset: u64) {
+        if let bytes @ Some(_) = std::num::NonZero::new(offset) {
+            _ = rustix::fs::fadvise(&self.file, 0, bytes, rustix::fs::Advice::DontNeed);
+        }
+    }
+
+    #[cfg(target_os = "linux")]
     fn read_sparingly(&self) {
         _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
     }

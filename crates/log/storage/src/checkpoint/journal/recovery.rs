@@ -179,6 +179,8 @@ impl<F: Fs> Journal<F> {
             each(slot, &value);
             save.push((slot, value));
         }
+        // The last save may be in doubt, and then only the cache has it.
+        file.evict_before(segment.last_loaded_save.map_or(0, |(_, offset)| offset));
         if records.offset < file.size()? {
             self.partly_read.push(name);
         }
