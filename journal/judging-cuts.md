@@ -83,3 +83,10 @@ The drill's `peak`, with two lanes and more load than both can carry, refused 53
 The first transfer came 2 s after the decision, since each new partition was probed in turn, and each directory split in turn, behind the queue. Those steps now go a level at a time.
 
 **Not done:** writes under a full quota on a directory that is too large for one partition are still transactions.
+
+## Enough pieces for many lanes
+
+A volume of 200 million files on 54 lanes was cut into about 24 pieces for its size. The cap of 16 pieces for the lanes added none. Many of them held only parts of huge, cold directories, so eleven lanes did nearly all the work.
+That cap only spares `quota_get` its count, which such a volume needs anyway. So an import whose size needs over 16 pieces now gets three for each lane. This has not run on many machines.
+
+In the same runs the planner [could not finish any cut under load](bugs/sudden-peak-is-refused.md).

@@ -113,8 +113,9 @@ impl Boundaries {
         let all_bytes: u64 = held_bytes.chain(outlines.iter().map(|&(_, bytes)| bytes)).sum();
         for (outline, bytes) in outlines {
             let partitions = bytes as f64 / partition_bytes;
-            let for_lanes = pieces_by_size(view.lanes()) as f64 * bytes as f64 / all_bytes as f64;
-            let wanted = (partitions / PIECE_SHARE).ceil().max(for_lanes.round()) as usize;
+            let for_size = (partitions / PIECE_SHARE).ceil() as usize;
+            let for_lanes = pieces_by_size(view.lanes(), for_size) as f64 * bytes as f64;
+            let wanted = for_size.max((for_lanes / all_bytes as f64).round() as usize);
             if bytes < LEAST_BYTES || partitions < LEAST_SHARE {
                 shards.expect(view.placement.shard_of(partition_of(&outline.directory)), bytes);
             } else if let Some(division) = Division::of(env, outline, wanted).await? {

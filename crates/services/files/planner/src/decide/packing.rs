@@ -25,9 +25,11 @@ pub fn pieces_per_lane(lanes: u32) -> u32 {
     (MOST_OWNERS_WITHOUT_COUNTS as u32 / lanes.max(1)).clamp(2, 3)
 }
 
-/// How many pieces of equal size are likely to load these lanes evenly. Their loads will differ.
-pub fn pieces_by_size(lanes: u32) -> usize {
-    if lanes > 1 { MOST_OWNERS_WITHOUT_COUNTS.min(3 * lanes as usize) } else { 1 }
+/// How many pieces of equal size are likely to load these lanes evenly. Their loads will differ. A volume is not
+/// given so many that reading a quota's use needs a count, unless it has that many `for_size` anyway.
+pub fn pieces_by_size(lanes: u32, for_size: usize) -> usize {
+    let even = if lanes > 1 { 3 * lanes as usize } else { 1 };
+    if for_size > MOST_OWNERS_WITHOUT_COUNTS { even } else { even.min(MOST_OWNERS_WITHOUT_COUNTS) }
 }
 
 /// The load that each lane of a shard should have. A shard keeps its own load until its lanes are busy,

@@ -128,6 +128,18 @@ async fn imports_and_operators_place_nothing_on_a_shard_that_has_only_a_pinned_v
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_import_gets_pieces_for_every_lane_once_its_size_needs_over_sixteen() {
+    for (entries, is_few) in [(20_000_000, true), (100_000_000, false)] {
+        let world = World::with_shards(0, 12);
+        world.mkdirs("/v/d");
+        let sample = (0..1000).map(|number| long_name("/v/d", number)).collect();
+        let outline = Outline { directory: "/v/d".into(), entries, sample };
+        Boundaries::plan(&world, [outline]).await.unwrap()[0].declare(&world).await.unwrap();
+        assert_eq!(world.holders("/v").len(), if is_few { 16 } else { 12 * 2 * 3 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_renames_have_split_is_merged_on_a_crowded_shard_and_even_on_a_full_one() {
     for (shards, fill) in [(1, 0.7), (2, 0.7), (1, 0.97)] {
         let world = World::with_shards(0, shards);
