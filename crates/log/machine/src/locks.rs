@@ -31,6 +31,7 @@ pub struct Locks {
     ranges: Vec<(Range<usize>, Range<usize>)>,
     outline: Outline,
     is_estimate: bool,
+    insists: bool,
     format: Option<LogFormat>,
 }
 
@@ -121,7 +122,19 @@ impl Locks {
         self.keys.clear();
         self.ranges.clear();
         self.outline.clear();
-        self.is_estimate = false;
+        (self.is_estimate, self.insists) = (false, false);
+    }
+
+    /// Makes a transaction join the queue for its locks, however long that is. Any other is refused if several
+    /// wait for any of its keys, which is always so in a wide range of busy ones. Later transactions wait behind
+    /// it, so use this only for rare ones, such as those that relieve a partition.
+    pub fn insist(&mut self) {
+        self.insists = true;
+    }
+
+    #[inline]
+    pub fn insists(&self) -> bool {
+        self.insists
     }
 
     /// Empties the buffer, and makes it one for an [estimate](Self::is_estimate).

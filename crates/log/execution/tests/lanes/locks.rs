@@ -174,6 +174,26 @@ fn a_burst_on_one_key_is_admitted_only_as_far_as_the_log_can_carry_it_soon() {
     }
 }
 
+/// Two transactions contend for each of ten keys in every trip of 50 ms.
+#[test]
+fn a_wide_transaction_gets_into_a_range_that_is_always_contended_only_if_it_insists() {
+    for insists in [false, true] {
+        let mut cluster = Cluster::<Scripted>::new(2, 1);
+        let mut wide = Vec::new();
+        for trip in 0..40 {
+            flood(&mut cluster, 1, (0..20).map(|key| (Script::on(key / 2), two(1, 2))));
+            if trip >= 10 && trip % 10 == 0 {
+                wide.push(write_as(&mut cluster, 2, Script { insists, ..range(0, 10) }, two(1, 2)));
+            }
+            cluster.trip(50);
+        }
+        for tag in wide {
+            assert!(cluster.replies.contains_key(&tag), "it has waited for ten trips");
+            assert_eq!(cluster.refusal(tag), if insists { None } else { AGAIN });
+        }
+    }
+}
+
 #[test]
 fn a_tenant_gets_half_of_a_queue_and_its_refused_commands_run_nowhere() {
     let mut cluster = Cluster::<Scripted>::new(2, 2);

@@ -20,6 +20,7 @@ pub struct Script {
     pub quirks: Vec<(u16, Quirk)>,
     pub is_not_stored: bool,
     pub would_fail: bool,
+    pub insists: bool,
     pub on_behalf_of: Option<u64>,
     pub padding: Vec<u8>,
 }
@@ -107,6 +108,9 @@ impl StateMachine for Scripted {
 
 impl Transactions for Scripted {
     fn locks(command: &[u8], _: bool, locks: &mut Locks) {
+        if script(command).insists {
+            locks.insist();
+        }
         for (start, end) in script(command).locks {
             locks.add_range(&start.to_be_bytes(), &end.to_be_bytes());
         }

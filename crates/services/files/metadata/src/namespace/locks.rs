@@ -26,6 +26,12 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
     }
     let Ok(command @ Command { op, path, options }) = Command::parse(command) else { return };
     let format = locks.format();
+    // A tenant may split a directory, but not with this option.
+    let changes_layout = matches!(op, Op::Transfer { .. } | Op::Merge { .. })
+        || matches!(op, Op::Split { .. }) && options.makes_room;
+    if changes_layout && format >= LogFormat::V6 {
+        locks.insist();
+    }
     match op.general() {
         _ if op.is_read() || path.is_root() => {}
         _ if format_4::check_is_known(format, &op).is_err() => {}
