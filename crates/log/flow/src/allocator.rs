@@ -53,12 +53,11 @@ const BATCHER_MEMORY: Duration = Duration::from_secs(1);
 const MAX_REPORTED_COST: Cost = Cost::from_micros(10_000_000);
 const MAX_REPORTED_TENANTS: usize = 4096;
 const MAX_TENANTS: usize = 65_536;
-/// The cluster's own work has this weight, where a tenant has one.
-const BACKGROUND_WEIGHT: f64 = 0.1;
 
 /// Whom work is charged to.
 pub trait Tenant: Ord + Copy {
-    /// Whether it is the cluster's own work, such as moving data between shards.
+    /// Whether it is the cluster's own work, such as moving data between shards. That gets a tenant's share,
+    /// since it may be what ends an overload. But it never makes a resource count as shared.
     fn is_background(self) -> bool;
 }
 
@@ -157,7 +156,7 @@ pub struct Allocator<B, K> {
     flood: Flood,
     /// The recent work of the busiest tenant that is not flooding.
     busiest_secs: f64,
-    /// The fair share of a tenant of weight one.
+    /// The fair share of a tenant.
     level_secs: f64,
     /// When all of this was last brought up to date, and whether any work has been done since.
     reviewed: Time,
@@ -297,7 +296,7 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
             self.tenants.values().any(|it| it.offered_secs > it.priced_secs * NOTICEABLE);
         self.horizon.adjust(queue, self.sharing, is_holding_back, elapsed);
         let total_secs = queue.least_window.as_secs() + self.in_flight_for(done_secs);
-        let demands = self.tenants.iter().map(|(&tenant, it)| (it.demand_secs(), weight(tenant)));
+        let demands = self.tenants.values().map(Account::demand_secs);
         self.level_secs = fair_level(total_secs, demands);
         self.review_turns(queue, now);
     }
@@ -344,7 +343,7 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
 
     /// Whether the batcher may use its window until its next report.
     fn has_turn(&mut self, from: B, usage: &Usage<K>, queue: Queue, now: Time) -> bool {
-        let share = Cost::from_secs(self.unforced_level_secs() * weight(usage.tenant));
+        let share = Cost::from_secs(self.unforced_level_secs());
         let Some(turns) = self.turns.get_mut(&usage.tenant) else { return true };
         let cost = Cost::from_secs(usage.next.as_secs() * self.tenants[&usage.tenant].markup());
         let unfinished = now.before(queue.age + queue.target);
@@ -380,7 +379,7 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
     fn divide(&self, usage: &[Usage<K>], least_secs: f64) -> Grant<K> {
         let window = |&Usage { tenant, wanted, .. }: &Usage<K>| {
             let account = &self.tenants[&tenant];
-            let share = self.share_of(account, weight(tenant), least_secs);
+            let share = self.share_of(account, least_secs);
             let part = if account.demand_secs() > share { account.part_for(wanted) } else { 1.0 };
             (tenant, Cost::from_secs(share * part / account.markup()))
         };
@@ -390,8 +389,8 @@ impl<B: Ord + Copy, K: Tenant> Allocator<B, K> {
     }
 
     /// What a tenant may have in flight through all batchers, at true costs.
-    fn share_of(&self, account: &Account, weight: f64, least_secs: f64) -> f64 {
-        let (fair, used) = (self.level_secs * weight, self.in_flight_for(account.true_secs()));
+    fn share_of(&self, account: &Account, least_secs: f64) -> f64 {
+        let (fair, used) = (self.level_secs, self.in_flight_for(account.true_secs()));
         let share =
             match account.is_flooding {
                 // A cut below what another tenant uses would only hand that one the flood's share.
@@ -435,22 +434,18 @@ impl Account {
     }
 }
 
-fn weight(tenant: impl Tenant) -> f64 {
-    if tenant.is_background() { BACKGROUND_WEIGHT } else { 1.0 }
-}
-
-/// The most that a tenant of weight one may have, if `budget` is divided fairly between these
-/// demands, each with its weight. Whatever nobody wants is added to the largest.
-pub fn fair_level(mut budget: f64, demands: impl Iterator<Item = (f64, f64)>) -> f64 {
-    let mut demands: Vec<_> = demands.filter(|it| it.0 > 0.0).collect();
-    demands.sort_by(|a, b| (a.0 / a.1).total_cmp(&(b.0 / b.1)));
-    let (mut weights, mut level) = (demands.iter().map(|it| it.1).sum::<f64>(), budget);
-    for (wanted, weight) in demands {
-        level = budget / weights;
-        if wanted >= level * weight {
+/// The most that a tenant may have, if `budget` is divided fairly between these demands. Whatever nobody
+/// wants is added to the largest.
+pub fn fair_level(mut budget: f64, demands: impl Iterator<Item = f64>) -> f64 {
+    let mut demands: Vec<_> = demands.filter(|&it| it > 0.0).collect();
+    demands.sort_by(f64::total_cmp);
+    let mut level = budget;
+    for (sharers, &wanted) in (1..=demands.len()).rev().zip(&demands) {
+        level = budget / sharers as f64;
+        if wanted >= level {
             break;
         }
-        (budget, weights) = (budget - wanted, weights - weight);
+        budget -= wanted;
     }
     level
 }

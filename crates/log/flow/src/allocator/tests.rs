@@ -297,19 +297,19 @@ fn heavy_tenants_get_equal_shares_at_true_cost_through_any_number_of_batchers() 
 }
 
 #[test]
-fn floods_get_equal_shares_whatever_their_size_and_the_planner_a_tenth_of_one() {
+fn floods_get_equal_shares_whatever_their_size_and_so_does_the_planner() {
     let floods = [source('a', 0..1, 1.0), source('b', 1..20, 4.0), source(PLANNER, 0..1, 1.0)];
     let mut model = Model::default();
     model.run(2000, &floods);
     let served = &model.run(2000, &floods).served;
-    for (tenant, weight) in [('a', 1.0), ('b', 1.0), (PLANNER, 0.1)] {
-        assert_near(served[&tenant], weight / 2.1);
+    for tenant in ['a', 'b', PLANNER] {
+        assert_near(served[&tenant], 1.0 / 3.0);
     }
 }
 
 #[test]
-fn background_work_gets_a_tenth_of_a_tenants_share_and_whatever_tenants_leave() {
-    for (load, share) in [(2.0, 0.1 / 1.1), (0.3, 0.7)] {
+fn background_work_gets_a_tenants_share_and_whatever_tenants_leave() {
+    for (load, share) in [(2.0, 0.5), (0.3, 0.7)] {
         let both = [source('a', 0..3, load), source(PLANNER, 0..1, 1.0)];
         let mut model = Model::default();
         model.run(3000, &both);

@@ -394,7 +394,7 @@ impl Admission {
             self.rooms.values().filter(|(_, at)| self.last_room_report.since(*at) < IDLE_FLOW);
         let room = price::logged_within(rooms.map(|&(bytes, _)| bytes).min()?);
         let flows = self.tenants.values().map(|flows| &flows[Resource::Log.index()].flow);
-        let demands = flows.map(|flow| (flow.wanted().as_secs(), 1.0));
+        let demands = flows.map(|flow| flow.wanted().as_secs());
         Some(Cost::from_secs(fair_level(room.as_secs(), demands)))
     }
 

@@ -8,7 +8,7 @@
 //! [hot](super::Heat) ranges jump that queue.
 //!
 //! A move has no rate. Each source partition keeps a small window of steps under way, so it goes as fast as the cluster
-//! answers. Where that would delay clients, flow control gives it a tenth of a tenant's share.
+//! answers. Where that would delay clients, flow control gives it a tenant's share.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
