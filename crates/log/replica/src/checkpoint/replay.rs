@@ -1,6 +1,6 @@
 //! Runs pages of the journal on a set of lanes.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use gridlog_execution::SlotIndex;
 use gridlog_protocol::wire::value::Value;
@@ -21,7 +21,15 @@ const ALLOWANCE_DIVISOR: u64 = 16;
 /// Consecutive slots of the journal.
 struct Page {
     slots: Vec<(Slot, Value)>,
-    index: SlotIndex,
+    /// The first lane to get here builds it. That is the one with least to do, and the reader is spared.
+    index: OnceLock<SlotIndex>,
+}
+
+impl Page {
+    fn replay<S: StateMachine>(&self, lanes: &Lanes<S>, lane: usize, check: &ReplayCheck) {
+        let index = self.index.get_or_init(|| lanes.index_slots(&self.slots));
+        check.on_replayed(lanes.count(), lanes.replay(lane, &self.slots, index));
+    }
 }
 
 pub(super) struct Replay<'scope, S> {
@@ -53,7 +61,7 @@ impl<'scope, S: StateMachine> Replay<'scope, S> {
                 (mpsc::sync_channel::<Arc<Page>>(pages_ahead), meeting.clone());
             let work = move || {
                 for (index, page) in pages.iter().enumerate() {
-                    check.on_replayed(lanes.count(), lanes.replay(lane, &page.slots, &page.index));
+                    page.replay(lanes, lane, check);
                     if index % period == 0 {
                         meet(lanes, lane, &meeting);
                     }
@@ -66,12 +74,10 @@ impl<'scope, S: StateMachine> Replay<'scope, S> {
 
     pub fn push(&self, slots: Vec<(Slot, Value)>) {
         let Replay { lanes, check, threads } = self;
-        let page = Arc::new(Page { index: lanes.index_slots(&slots), slots });
+        let page = Arc::new(Page { index: OnceLock::new(), slots });
         threads.iter().for_each(|(queue, _)| _ = queue.send(page.clone()));
         if threads.is_empty() {
-            for lane in 0..lanes.count() {
-                check.on_replayed(lanes.count(), lanes.replay(lane, &page.slots, &page.index));
-            }
+            (0..lanes.count()).for_each(|lane| page.replay(lanes, lane, check));
             lanes.balance();
         }
     }
