@@ -483,9 +483,13 @@ impl Replica {
         }
     }
 
+    /// The acceptors are a slow way through a long gap, so each peer gets its turn before the replica rests.
     pub(crate) fn give_up_on_source(&mut self, cx: &mut Context) {
         self.catch_up = None;
         self.sources_tried += 1;
+        if !self.sources_tried.is_multiple_of(peers(self.shard, cx).len().max(1)) {
+            self.next_shortcut = cx.now;
+        }
         self.pause_catch_up(cx);
     }
 
