@@ -29,6 +29,7 @@ fn cache() -> RouteCache {
     script.expect(Read(home()), QUOTA_GET, Reply::Redirect(Redirect::NeedsHome));
     script.expect_request(LoggedRead(vec![home()]), QUOTA_GET);
     script.reply_in_parts(&[part_of_home(&[1, 2])]);
+    script.expect_request(LoggedRead(vec![home(), 1, 2]), QUOTA_GET);
     cache
 }
 

@@ -52,6 +52,13 @@ impl Operation {
             holders.iter().try_fold(Quota { used_names: 0, used_bytes: 0, ..*quota }, add)
         {
             self.answer(Ok(Answer::Quota(sum)));
+        } else if let [home] = *asked
+            && holders.len() <= self.limits.most_owners_without_counts
+            && let all = Participants::distinct([home].into_iter().chain(holders.iter().copied()))
+            && all.len() > 1
+        {
+            // It knew no holders. A second read is quicker than a count, and works while the log is full.
+            self.progress = Progress::Usage(all);
         }
     }
 }
