@@ -1,7 +1,10 @@
 """While the log is full, a split directory cannot be listed or counted, though "reads go on".
 
 Two replicas are down, so the acceptors' small disks fill. In the control the directory is not split.
+With WIDE=1 it is in 18 partitions, which are too many to be counted by a read.
 """
+
+import os
 
 from harness.case import CONTROL, main, need, say
 from harness.cluster import SMALL, NodeByNode
@@ -14,7 +17,8 @@ def scenario():
         cluster.start_all()
         cluster.load(["/acme/a", "/acme/z"])
         if not CONTROL:
-            cluster.run("split", "/acme", "--at", "m")
+            for name in "bcdefghijklmnopqr" if os.environ.get("WIDE") else "m":
+                cluster.run("split", "/acme", "--at", name)
         cluster.kill("replica-0-1", "replica-0-2")
         cluster.run("ls", "/acme")
         listing = "".join(f"/other/{number:0250}\0" for number in range(40_000))

@@ -4,13 +4,14 @@
 //! the next command would change its answer. So it is refused, and the client sends it again.
 
 use gridlog_protocol::wire::frontend::{MAX_LOGGED_READ_BYTES, Refusal};
+use gridlog_protocol::wire::part::PartQuery;
 use gridlog_protocol::wire::value::{Query, ReplyTo};
-use gridlog_protocol::{PartitionId, Position, Principal, StateMachine};
+use gridlog_protocol::{PartitionId, Position, Principal, Slot, StateMachine};
 
 use super::Lane;
 use crate::budget::Cost;
-use crate::budget::accounts::cost_of;
-use crate::output::Sink;
+use crate::budget::accounts::{AccountId, cost_of};
+use crate::output::{Output, Sink};
 
 /// What one logged read may cost a lane: the largest answer, and as much again for the work.
 const MAX_COST: Cost = 2 * MAX_LOGGED_READ_BYTES as Cost;
@@ -40,7 +41,7 @@ impl<S: StateMachine> Lane<S> {
         // The budget is checked once for all the parts. Otherwise a read that costs more than one
         // round's budget could never be answered.
         if !sink.out.accounts.has_budget(account)
-            || !ours.iter().all(|&(_, &id)| self.is_current(id))
+            || !ours.iter().all(|&(_, &id)| self.is_current(id, self.global.slot()))
         {
             return sink.out.refuse_query(&query, Refusal::Again);
         }
@@ -60,12 +61,34 @@ impl<S: StateMachine> Lane<S> {
         }
     }
 
-    /// Whether a partition's state is exactly that of the record being applied. It is not if its
-    /// snapshot has yet to arrive from another shard, or was taken after this record.
-    fn is_current(&self, id: PartitionId) -> bool {
+    /// Answers one [part](gridlog_protocol::wire::part) of a read that has not been logged, between two slots.
+    pub(super) fn answer_part_query(
+        &mut self,
+        query: &Query<'_>,
+        PartQuery { index, query: bytes }: PartQuery<'_>,
+        account: AccountId,
+        out: &mut Output,
+    ) {
+        let slot = self.global.slot();
+        if !self.is_current(query.partition, slot.next()) {
+            return out.refuse_query(query, Refusal::Again);
+        }
+        let mut part = Vec::new();
+        self.read_part(query.partition, bytes, &mut part);
+        if index == 0 {
+            out.requests.count_read::<S>(query.principal, bytes, &part);
+        }
+        let work = cost_of::<S>(bytes) + gridlog_machine::work::take();
+        let name = (self.global.log(), PartQuery::position_after(slot), index);
+        out.answer_part(query.reply_to, account, work, name, &part);
+    }
+
+    /// Whether a partition's state is exactly what the lane has applied, which is nothing after `slot` and not
+    /// all of that. It is not if its snapshot has yet to arrive from another shard, or was taken later.
+    fn is_current(&self, id: PartitionId, slot: Slot) -> bool {
         let present = self.partitions.get(&id).map(|partition| partition.restored);
         let restored = present.or_else(|| self.vacancies.get(&id).map(|vacancy| vacancy.restored));
-        !self.is_pending(id) && restored.is_none_or(|it| it.slot < self.global.slot())
+        !self.is_pending(id) && restored.is_none_or(|it| it.slot < slot)
     }
 
     fn read_part(&mut self, id: PartitionId, query: &[u8], part: &mut Vec<u8>) {

@@ -3,8 +3,9 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use gridlog_protocol::wire::feed::Question;
+use gridlog_protocol::wire::feed::{PREFIX, Question};
 use gridlog_protocol::wire::frontend::Refusal;
+use gridlog_protocol::wire::part::PartQuery;
 use gridlog_protocol::wire::record::{Entry, Record};
 use gridlog_protocol::wire::value::Query;
 use gridlog_protocol::{PartitionId, Reading, Slot, StateMachine, codec};
@@ -123,6 +124,9 @@ impl<S: StateMachine> Lane<S> {
         if !self.can_answer_for(query.partition) {
             return out.refuse_query(query, Refusal::Again);
         }
+        if let Some(part) = PartQuery::decode(query.bytes) {
+            return self.answer_part_query(query, part, account, out);
+        }
         if let Some(question) = Question::decode(query.bytes) {
             // A feed question may cover every partition of the lane, so all must have arrived.
             if self.is_lacking() {
@@ -156,13 +160,12 @@ impl<S: StateMachine> Lane<S> {
         self.holds(partition) && !self.is_pending(partition)
     }
 
-    /// The fast path: the index of the query's partition. Returns `None` for a feed question, or if the
+    /// The fast path: the index of the query's partition. Returns `None` for a feed question or a part, or if the
     /// partition is absent.
     #[inline]
     fn partition_of_plain(&self, query: &Query<'_>) -> Option<usize> {
         let index = self.partitions.get_index_of(&query.partition)?;
-        let is_plain =
-            self.can_answer_for(query.partition) && Question::decode(query.bytes).is_none();
+        let is_plain = self.can_answer_for(query.partition) && !query.bytes.starts_with(PREFIX);
         is_plain.then_some(index)
     }
 }

@@ -5,7 +5,8 @@ use gridlog_execution::{Lane, Output};
 use gridlog_protocol::wire::addressed::Addressed;
 use gridlog_protocol::wire::builder::BatchBuilder;
 use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, Refusal, Response};
-use gridlog_protocol::wire::value::{Body, Command, ReplyTo, Value};
+use gridlog_protocol::wire::part::PartQuery;
+use gridlog_protocol::wire::value::{Body, Command, Query, ReplyTo, Value};
 use gridlog_protocol::*;
 
 use crate::harness::{Cluster, OWNER, Write, lanes, one, replica_of, stamp};
@@ -193,4 +194,37 @@ fn a_read_that_would_hold_up_a_lane_for_long_is_given_up() {
     add_read(&mut batch, &all, &vec![0; MAX_COMMAND_BYTES], &cluster.membership);
     let Heard { parts, refusals, .. } = log(&mut cluster, value_of(batch));
     assert!(parts.len() < all.len() / 4 && refusals == [Refusal::Invalid], "{refusals:?}");
+}
+
+/// Reads a part that has not been logged.
+fn part_from(lane: &mut Lane<Probe>, index: u16, id: u16) -> Heard {
+    let (bytes, mut out) = (&PartQuery { index, query: b"" }.encode(), Output::default());
+    let query = Query { partition: PartitionId(id), principal: OWNER, reply_to: READER, bytes };
+    lane.begin_round(&Budget::default(), &mut out);
+    lane.read(&[(Slot(0), codec::encode(&query).into())], &mut out);
+    heard(out)
+}
+
+#[test]
+fn parts_that_are_not_logged_share_a_name_only_if_they_are_of_one_slot() {
+    let mut cluster = Cluster::<Probe>::new(2, 1);
+    let client = cluster.open();
+    let (before, early) =
+        (cluster.lanes[1].global().clone(), part_from(&mut cluster.lanes[1], 1, 1));
+    cluster.write(&Write::new(client, 1, one(1)));
+    let [even, odd] = [(0, 2), (1, 1)]
+        .map(|(index, id)| part_from(&mut cluster.lanes[usize::from(index)], index, id));
+    assert_eq!(
+        (&early.parts[..], &even.parts[..], &odd.parts[..]),
+        (&[(1, 0)][..], &[(0, 0)][..], &[(1, 1)][..])
+    );
+    assert!(even.positions == odd.positions && early.positions != odd.positions);
+    assert_eq!(part_from(&mut cluster.lanes[0], 1, 1).refusals, [Refusal::Again]);
+
+    let mut restarted = lanes(ShardId(1), 1, &before).remove(0);
+    restarted.install(cluster.lanes[1].snapshot(PartitionId(1)).unwrap());
+    assert_eq!(part_from(&mut restarted, 1, 1).refusals, [Refusal::Again]);
+    let last = (cluster.slot(), cluster.log.last().unwrap().clone());
+    restarted.replay(&[last], &mut Output::default());
+    assert_eq!(part_from(&mut restarted, 1, 1), odd);
 }

@@ -13,9 +13,11 @@ use crate::wire::addressed::Addressed;
 use crate::wire::frontend::{
     MAX_COMMAND_BYTES, Refusal, Request, Response, is_valid_logged_read, is_valid_write,
 };
+use crate::wire::part::PartQuery;
 use crate::wire::value::{Command, Query};
 use crate::{
-    ConnId, Context, Effect, Note, PartitionId, Principal, Route, ShardId, Time, codec, price,
+    ConnId, Context, Effect, LogFormat, Note, PartitionId, Principal, Route, ShardId, Time, codec,
+    price,
 };
 
 /// A flow gives up at most this many requests in one round of the event loop. Sending or refusing a
@@ -148,7 +150,7 @@ impl Batcher {
     fn bill(&mut self, request: &Request, cx: &Context) -> Result<Bill, Refusal> {
         let bill = match *request {
             Request::Read { partition, query, .. } => {
-                check(query.len() <= MAX_COMMAND_BYTES)?;
+                check(query.len() <= MAX_COMMAND_BYTES && PartQuery::decode(query).is_none())?;
                 let cost = price::READ + price::WIRE_BYTE * query.len();
                 let charges =
                     smallvec![(Resource::Shard(self.live_shard_of(partition, cx)?), cost)];
@@ -156,7 +158,10 @@ impl Batcher {
             }
             Request::ReadMany { ref partitions, query, .. } => {
                 check(is_valid_logged_read(partitions, query))?;
-                self.bill_for_many(partitions, query.len(), price::POSITION, cx)?
+                match self.reads_in_parts(partitions, query, cx) {
+                    true => self.bill_for_parts(partitions, query.len(), cx)?,
+                    false => self.bill_for_many(partitions, query.len(), price::POSITION, cx)?,
+                }
             }
             Request::Write { seq, floor, ref route, width, command, .. } => {
                 check(route.is_valid() && is_valid_write(seq, floor, width, command))?;
@@ -222,22 +227,47 @@ impl Batcher {
         cx: &Context,
     ) -> Result<Bill, Refusal> {
         let copies = self.shards.copies_for(partitions, bytes, cx)?;
-        let mut charges: SmallVec<_> = smallvec![(Resource::Log, price::logged(bytes) * copies)];
-        for &partition in partitions {
-            let (shard, cost) = (
-                Resource::Shard(self.live_shard_of(partition, cx)?),
-                each + price::RECORD_BYTE * bytes,
-            );
-            match charges.iter_mut().find(|(resource, _)| *resource == shard) {
-                Some((_, total)) => *total += cost,
-                None => charges.push((shard, cost)),
-            }
-        }
-        Ok(Bill {
+        let bill = Bill {
             line: Some(partitions[0]),
             way: Way::Logged(self.shards.home_of(partitions[0], cx)),
-            charges,
-        })
+            charges: smallvec![(Resource::Log, price::logged(bytes) * copies)],
+        };
+        self.add_charges(bill, partitions, each + price::RECORD_BYTE * bytes, cx)
+    }
+
+    /// Whether a read of several partitions goes [in parts](crate::wire::part), and not through the log.
+    fn reads_in_parts(&self, partitions: &[PartitionId], query: &[u8], cx: &Context) -> bool {
+        self.writes.is_stuck
+            && cx.membership.format >= LogFormat::V6
+            && partitions.len() * query.len() <= MAX_COMMAND_BYTES
+    }
+
+    fn bill_for_parts(
+        &mut self,
+        partitions: &[PartitionId],
+        bytes: usize,
+        cx: &Context,
+    ) -> Result<Bill, Refusal> {
+        let bill = Bill { line: Some(partitions[0]), way: Way::Read, charges: SmallVec::new() };
+        self.add_charges(bill, partitions, price::READ + price::WIRE_BYTE * bytes, cx)
+    }
+
+    /// Charges `each` to the shard of each partition.
+    fn add_charges(
+        &mut self,
+        mut bill: Bill,
+        partitions: &[PartitionId],
+        each: Cost,
+        cx: &Context,
+    ) -> Result<Bill, Refusal> {
+        for &partition in partitions {
+            let shard = Resource::Shard(self.live_shard_of(partition, cx)?);
+            match bill.charges.iter_mut().find(|(resource, _)| *resource == shard) {
+                Some((_, total)) => *total += each,
+                None => bill.charges.push((shard, each)),
+            }
+        }
+        Ok(bill)
     }
 
     /// For so many records that every shard executes.
@@ -267,7 +297,7 @@ impl Batcher {
         cx: &mut Context,
     ) -> Result<(), Refusal> {
         let (before, batch) = (self.writes.broadcasts, self.writes.open_number);
-        let outcome = self.add_to_batch(conn, tenant, request, cx);
+        let outcome = self.add_to_batch(conn, tenant, request, bill.way, cx);
         // A request about a session pays for the records that it added. A renewal may add none, and
         // its cost would then stay in flight until some other request filled the batch.
         if outcome.is_ok() && bill.line.is_some() {
@@ -290,6 +320,7 @@ impl Batcher {
         conn: ConnId,
         principal: Principal,
         request: &Request,
+        way: Way,
         cx: &mut Context,
     ) -> Result<(), Refusal> {
         let Batcher { clients, writes, reads, shards, watches, .. } = self;
@@ -303,6 +334,15 @@ impl Batcher {
                 watches.on_query(bytes, writes, cx);
                 let query = Query { partition, principal, reply_to: sender.reply_to(tag), bytes };
                 reads.push(shards.home_of(partition, cx), &query, shards, cx);
+            }
+            Request::ReadMany { tag, ref partitions, query } if way == Way::Read => {
+                cx.note(Note::ReadsAdmitted);
+                for (index, &partition) in (0..).zip(partitions.iter()) {
+                    let (reply_to, bytes) =
+                        (sender.reply_to(tag), &PartQuery { index, query }.encode());
+                    let query = Query { partition, principal, reply_to, bytes };
+                    reads.push(shards.home_of(partition, cx), &query, shards, cx);
+                }
             }
             Request::ReadMany { tag, ref partitions, query } => {
                 cx.note(Note::ReadsAdmitted);

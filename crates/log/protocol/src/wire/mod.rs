@@ -16,6 +16,7 @@ pub mod healing;
 pub mod load;
 pub mod message;
 pub mod migration;
+pub mod part;
 pub mod planner;
 pub mod pulse;
 pub mod rebuild;

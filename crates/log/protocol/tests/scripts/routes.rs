@@ -2,7 +2,9 @@
 
 use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, NO_FLOOR, Refusal, Request};
 use gridlog_protocol::wire::message::{Message, ToProxy, ToReplica};
-use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag};
+use gridlog_protocol::wire::part::PartQuery;
+use gridlog_protocol::wire::value::Query;
+use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag, codec};
 
 use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 
@@ -122,4 +124,42 @@ fn a_tenants_wide_transactions_are_paced_and_its_narrow_ones_are_not() {
     assert_eq!(refusal(&mut c, transaction, &wide[..8]), None);
     c.run_ms(1000);
     assert_eq!(refusal(&mut c, transaction, &wide), None);
+}
+
+#[test]
+fn a_read_of_several_partitions_goes_in_parts_only_while_the_log_is_stuck() {
+    let mut c = Cluster::new(TWO_SHARDS);
+    let parts_sent = |c: &mut Cluster| {
+        c.forget_sent();
+        assert_eq!(refusal(c, logged_read, &[3, 4]), None);
+        let mut parts = Vec::new();
+        for sent in c.sent("b1 > r1,r2 Read") {
+            let Message::Replica(ToReplica::Read { queries, .. }) = sent.envelope.message else {
+                unreachable!()
+            };
+            for Query { partition, bytes, .. } in codec::decode_each(&queries).flatten() {
+                let PartQuery { index, query } = PartQuery::decode(bytes).unwrap();
+                parts.push((index, partition.0, query.len()));
+            }
+        }
+        parts.sort_unstable();
+        parts
+    };
+    assert_eq!(parts_sent(&mut c), []);
+    c.lose("b1 > p");
+    c.write("stuck");
+    c.run_ms(3000);
+    assert_eq!(parts_sent(&mut c), [(0, 3, 100), (1, 4, 100)]);
+    c.heal();
+    c.run_ms(3000);
+    assert_eq!(parts_sent(&mut c), []);
+}
+
+/// It would hide its query from the check of access.
+#[test]
+fn a_client_cannot_send_a_part_itself() {
+    let (mut c, query) = (Cluster::new(TWO_SHARDS), &PartQuery { index: 0, query: b"x" }.encode());
+    let client = c.connect("b1", 0);
+    let tag = c.request(client, |tag| Request::Read { tag, partition: PartitionId(0), query });
+    assert_eq!(c.wait_for(tag), Reply::Refused(Refusal::Invalid));
 }
