@@ -70,9 +70,36 @@ The two bold runs were not traced. The slow copy came in the run in which the ma
 **The restart misses its aim threefold, and the journal is what stands in the way.** Snapshots alone load at 24 million files a second, which is the limit above, and more threads gained nothing there.
 The replay's gain is that of eight threads and 16 partitions together, and we did not separate them. The old program also had to replay the transfers of its move. After a copy, most of the time goes to the peer's journal too.
 
+## A second turn, from the records at full size
+
+Ten replicas of 15 GB came back on eight cores each. Their samples show where the time went. Each cell is in cores, for the three replicas that we read.
+
+| Phase | It took, s | Computing | In the kernel | Idle | Read, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| The first half of 9.5 GB of snapshots | 6 | 4.4 to 4.8 | 2.1 to 2.6 | 0.2 to 0.6 | 870 to 980 |
+| The second half | 6 to 9 | 2.6 to 3.3 | 3.9 to 4.1 | 0.2 to 0.6 | 470 to 560 |
+| Replaying 2 to 4 GB of journal | 9 to 20 | 2.4 to 3.9 | about 1 | 2.6 to 3.9 | 170 to 280 |
+| Catching up with the log | 3 to 9 | | | | |
+
+**The kernel took half of the load.** The state, and the same bytes again in the page cache, nearly filled the machine. In a virtual machine the first touch of a page is dear too: here it was 42% of a load's profile.
+So a load now drops each file from the cache as it reads it, and the next bytes reuse those pages.
+
+**Parsing** decoded each file's record with the codec, checked it, and then measured it twice more. The usual item is now checked with a few vector operations, and any other takes the old way. A test compares the two on a million damaged items.
+For 30 million files the load's time outside the kernel went from 6.1 to 3.8 s, in one run each. What is left is mostly building the pages and hashing the entries.
+
+**The replay** now builds each page's index on the lane that gets there first, and not on the thread that reads. That thread's part of the replay's CPU went from 12 to 9%.
+We also let a lane pass over the commands of partitions whose snapshots include the whole page. That gained nothing that we could see, with 6.7 s of CPU before and 7.4 after, so we took it out. The two busiest lanes had half of the work.
+
+**One replica did nothing for 5 s after its load.** Its first peer had not helped, and it then rested before it asked the second. It now asks each peer before it rests. The records cannot tell that rest from a peer that took 4.5 s to answer.
+
+**Journals lapsed 28 times.** By our estimate those disks of 32 GiB were full: a journal may take only a third of the free space, and one of 4 GB lasted through two checkpoints.
+
+**Not built: replaying while the later snapshots are still being read.** An empty stand-in with the snapshot's slot would make the lanes skip a partition until it arrives, and the files would be read in the order of their slots.
+By calculation that saves 5 to 7 s of about 22. But half-parsed snapshots would look like waste to the compaction of memory, and would need a second bound on the change feed.
+
 ## Not done
 
 - `large-shard-restarts-slowly` stays open, since [no design keeps 2 s for every size](bugs/large-shard-restarts-slowly.md).
 - `urgent-checkpoint-restarts-a-copy` stays open. A quicker copy makes it rarer. A source that has no room on its disk or in its memory for the version that is being copied must still drop it, or stop trimming the log.
-- `full-log-stops-lists` needs a new kind of query, which was not built.
+- `full-log-stops-lists` is [mended](bugs/full-log-stops-lists.md), but for counts of over 16 holders.
 - Votes, catching up, migration and backups still each have their own downloader.

@@ -86,7 +86,7 @@ The first transfer came 2 s after the decision, since each new partition was pro
 
 ## Enough pieces for many lanes
 
-A volume of 200 million files on 54 lanes was cut into about 24 pieces for its size. The cap of 16 pieces for the lanes added none. Many of them held only parts of huge, cold directories, so eleven lanes did nearly all the work.
+A volume of 200 million files on 54 lanes was cut for its size, into 24 pieces by our calculation. The cap of 16 pieces for the lanes added none. Many of them held only parts of huge, cold directories, so eleven lanes did nearly all the work.
 That cap only spares `quota_get` its count, which such a volume needs anyway. So an import whose size needs over 16 pieces now gets three for each lane. This has not run on many machines.
 
 In the same runs the planner [could not finish any cut under load](bugs/sudden-peak-is-refused.md).
