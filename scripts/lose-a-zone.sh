@@ -14,6 +14,7 @@
 #   FILES     the size of the namespace (default 4,000,000)
 #   SPREAD    the seconds of load before the first fault, in which the volume is spread (default 15)
 #   ABSENCE   the healer's delay in seconds, for shorter runs (default 10)
+#   CORES     the cores on which the victim is started again, such as 0-7
 #
 # It needs root, jq, curl and nft, and runs in a network namespace of its own.
 # shellcheck disable=SC2086
@@ -49,6 +50,16 @@ prepare() {
 
 wait_until_healthy() { timeout 600 sh -c "until '$gridlog' health >/dev/null 2>&1; do sleep 0.2; done"; }
 
+# When a replica that was started at $2 had its snapshots and then its journal in memory.
+load_of() {
+  local step at said=
+  for step in "read the snapshots" "loaded the checkpoint"; do
+    at=$(grep "$step" "$cluster/$1.log" | tail -n 1 | cut -d ' ' -f 1)
+    said+=$(jq -nr "\" $step after \(($(date -d "$at" +%s.%N) - $2) * 10 | round / 10) s;\"")
+  done
+  echo "  $1$said $(du -cm "$cluster/$1"/replica/image-* 2>/dev/null | tail -n 1 | cut -f 1) MiB of large snapshots"
+}
+
 lose() {
   local fault=$1 victim=$2 away=${3:-2} after=${4:-4} zone nodes names pids name begin running returned
   [[ $victim != zone ]] || away=${3:-14} after=${4:-10}
@@ -68,7 +79,7 @@ lose() {
   [[ $fault != wipe ]] || for name in $names; do mv "$cluster/$name" "$cluster/lost-$name-$begin"; done
   sleep "$away"
   case $fault in
-    kill | wipe) for name in $names; do start_node "$name"; done ;;
+    kill | wipe) for name in $names; do start_node "$name" ${CORES:+taskset -c $CORES}; done ;;
     freeze) kill -CONT $pids ;;
     cut) nft delete table ip cut ;;
   esac
@@ -77,6 +88,7 @@ lose() {
   local whole="$EPOCHREALTIME - $returned"
   wait $running
   jq -L scripts -r "include \"report\"; \"$fault $victim: \(lost), healthy after \($whole | places(1)) s; \(slow_spells)\"" "$scratch/report.json"
+  [[ $fault != kill && $fault != wipe ]] || for name in $(grep '^replica-' <<<"$names"); do load_of "$name" "$returned"; done
 }
 
 prepare
