@@ -90,3 +90,6 @@ A volume of 200 million files on 54 lanes was cut for its size, into 24 pieces b
 That cap only spares `quota_get` its count, which such a volume needs anyway. So an import whose size needs over 16 pieces now gets three for each lane. This has not run on many machines.
 
 In the same runs the planner [could not finish any cut under load](bugs/sudden-peak-is-refused.md).
+
+Once it can, it matters which cuts it wants. It cut a part of a spread volume from 30% of a lane, a margin from before it saw real busyness. At full size an even cut sends about 300 MB through a log that is the cluster's narrowest resource.
+So a part of over 16 MiB is now cut evenly only if its lane would be over half busy. Its hot directories, which are small, still leave from 30%. This is by reasoning, and was not measured.

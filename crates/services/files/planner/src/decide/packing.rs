@@ -61,6 +61,15 @@ pub fn too_busy(view: &View, limits: &Limits) -> Vec<PartitionId> {
     busy
 }
 
+/// The load of the lane on which `partition` is the largest, or else its own.
+pub fn lane_load(view: &View, partition: PartitionId) -> f32 {
+    let shard = view.placement.shard_of(partition);
+    let there = view.loads.iter().filter(|(id, _)| view.placement.shard_of(**id) == shard);
+    let lanes = deal(there.map(|(&id, &load)| (id, load)).collect(), view.shards[&shard].lanes);
+    let own = lanes.iter().find(|lane| lane.largest == Some(partition));
+    own.map_or(view.load_of(partition), |lane| lane.load)
+}
+
 #[derive(Clone, Default)]
 struct Lane {
     load: f32,

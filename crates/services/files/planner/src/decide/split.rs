@@ -7,7 +7,7 @@ use gridlog_metadata::api::partition_of;
 use gridlog_protocol::{PartitionId, ShardId};
 
 use super::directories::Directories;
-use super::packing::{fair_load, pieces_per_lane, too_busy};
+use super::packing::{fair_load, lane_load, pieces_per_lane, too_busy};
 use super::shards::{CROWDED_FILL, Flow, Holders, MOST_FILL, Purpose, Shards};
 use super::trial::Baseline;
 use super::{Destination, Facts, Job, Piece, Reason};
@@ -73,6 +73,11 @@ pub fn for_load(facts: Facts<'_>, path: &str, volume: &Volume, shards: &Shards) 
     let cut = |partition, spare: usize, is_even: bool| {
         let most = Some(limits.most_pieces.min(spare + 1)).filter(|_| spare > 0)?;
         let busy = Busy::of(facts, path, partition, most)?;
+        // An even cut sends most of the entries through the log, which a lane with time to spare is not worth.
+        let is_large = view.size_of(partition) > limits.gathered_bytes;
+        if is_even && is_large && lane_load(view, partition) <= limits.busy {
+            return None;
+        }
         let (cut, forecast) =
             if is_even { busy.cut_evenly() } else { busy.cut_out_hot_directories() }?;
         if volume.parts.len() == 1 {

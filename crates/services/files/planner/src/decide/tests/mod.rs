@@ -240,6 +240,20 @@ fn a_part_of_a_spread_volume_is_cut_at_a_lower_load_than_a_whole_volume() {
     }
 }
 
+#[test]
+fn a_large_part_on_a_lane_with_time_to_spare_gives_up_only_its_hot_directories() {
+    let hot = |number: u32| format!("/v/30/hot/{}", number / 2 % 10);
+    for (load, has_hot, is_cut) in [(0.2, false, false), (0.2, true, true), (0.3, false, true)] {
+        let mut scene = Scene::new();
+        scene.split(VOLUME, &[("", home()), ("x", beside_home(1))]);
+        scene.hold(beside_home(1), MIB, &[VOLUME]);
+        scene.hold(home(), 600 * MIB, &[VOLUME]);
+        scene.load(home(), load);
+        let path = |it: u32| if has_hot && it.is_multiple_of(2) { hot(it) } else { scattered(it) };
+        assert_eq!(scene.after_sampling(|number| on(path(number))).is_some(), is_cut, "at {load}");
+    }
+}
+
 fn rename(number: u32) -> Request {
     Request { target: Some(scattered(number * 7 + 3)), ..on(scattered(number)) }
 }
