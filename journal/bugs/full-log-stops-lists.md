@@ -17,6 +17,7 @@ This bug is open only for the usage of a directory with over 16 holders. It was 
 **Fix.** From format 6, a batcher whose writes are stuck sends each part as a `PartQuery`. A lane names its answer after its last slot, counted down from the highest position. No client changed for that, so those of 0.3.0 gain too.
 It is safe whether or not the log is really full: parts of one slot are a state that lies between the call and its return. If the log does move, the parts may never match, but the batcher is then no longer stuck.
 A batcher refuses such a query from a client, since the wrapper would hide it from the check of access.
+An independent review found that replicas, which check a sidecar's queries again, saw only the wrapper. They now judge the query in it.
 
 Our first version mended only `ls` and `export`. A new client knows no holders, so its `quota_get` went on to a count. It now reads once more, from the holders that the first read has named.
 

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use crate::access::{Credentials, Gate, Rights};
+use crate::wire::part::PartQuery;
 use crate::wire::record::Record;
 use crate::wire::value::Query;
 use crate::{Context, Member, Membership, NodeId, Note, Principal, Route, codec};
@@ -94,8 +95,10 @@ impl Confinement<'_> {
     pub(crate) fn screen(&mut self, queries: Bytes) -> Bytes {
         let is_free = self.clients.is_none();
         let each = || Record::each(&queries).filter_map(Record::query);
-        let mut passes =
-            |it: &Query| self.covers_query(it.principal, &Route::One(it.partition), it.bytes);
+        let mut passes = |it: &Query| {
+            let query = PartQuery::decode(it.bytes).map_or(it.bytes, |part| part.query);
+            self.covers_query(it.principal, &Route::One(it.partition), query)
+        };
         if is_free || each().all(|query| passes(&query)) {
             return queries;
         }

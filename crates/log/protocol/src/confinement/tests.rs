@@ -83,6 +83,18 @@ fn a_sidecar_gets_only_what_its_own_clients_could_ask_for() {
 }
 
 #[test]
+fn a_part_of_a_read_is_judged_by_the_query_in_it() {
+    let part = |volume: &str| {
+        let bytes = &PartQuery { index: 1, query: volume.as_bytes() }.encode();
+        let query = Query { partition: PartitionId(1), principal: SHOP, reply_to: REPLY_TO, bytes };
+        Bytes::from(codec::encode(&query))
+    };
+    let mut cx = server();
+    assert_eq!(cx.confine(SIDECAR, |it| it.screen(part("shop"))), part("shop"));
+    assert_eq!(cx.confine(SIDECAR, |it| it.screen(part("bank"))), Bytes::new());
+}
+
+#[test]
 fn another_sidecars_client_gives_it_nothing() {
     let mut cx = server();
     let gateway = Credentials { principal: BANK, rights: Rights::Gateway };
