@@ -120,3 +120,6 @@ The next attempt should rest equally before both sides, and begin with trials th
 
 **The archiver read every byte from the disk.** In overload the nodes used *fewer* cores with it, 15 against 18, so they were waiting for something. A replica drops each save of its journal from the page cache as soon as it is synced.
 So the journal's thread fetched it again for the archiver, with no read-ahead, from the disk that the acceptors sync, and saved nothing meanwhile.
+
+Now the newest segment, of at most about 32 MiB, stays in the cache once somebody has read to its end. In one run each of 6 s that wrote 22 MB, a followed replica read 47 MB from its disk before, and 23 MB afterwards.
+Without an archiver it read 15 MB in an earlier 6 s. **Whether this wins the 17% back has not been measured.** `scripts/archive-figures.sh cost` would show it.

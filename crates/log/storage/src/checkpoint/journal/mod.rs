@@ -54,6 +54,9 @@ pub struct Journal<F: Fs> {
     /// Segments that the manifest covers, waiting to be reused or freed.
     spent: Vec<Segment>,
     recycles: bool,
+    /// Whether somebody has read to the end since the last segment began. That segment then stays in the page
+    /// cache, or an archiver would fetch each save from the disk again, and hold up the next.
+    is_followed: bool,
     /// The slots after this one stay in `segments`, where peers can read them, even once the
     /// manifest covers them.
     kept_after: Slot,
@@ -224,8 +227,12 @@ impl<F: Fs> Journal<F> {
             let is_next = it.last.next() == first && it.header.name.log == log;
             is_next && it.slot_bytes < limit && it.bytes < padded_limit && it.damaged_at.is_none()
         };
-        let open = self.open.take().filter(|_| self.segments.back().is_some_and(follows));
-        let (file, new) = match open {
+        let ended = self.open.take_if(|_| !self.segments.back().is_some_and(follows));
+        if let Some(file) = ended {
+            file.evict();
+            self.is_followed = false;
+        }
+        let (file, new) = match self.open.take() {
             Some(file) => (file, None),
             None => {
                 let name = Name { first, serial: self.next_serial, log };
@@ -243,7 +250,9 @@ impl<F: Fs> Journal<F> {
             undone.and(Err(error))
         })?;
         file.sync().map_err(fatal)?;
-        file.evict();
+        if !self.is_followed {
+            file.evict();
+        }
         if let Some(segment) = new {
             self.fs.sync_dir().map_err(fatal)?;
             self.push(segment);
@@ -387,6 +396,7 @@ impl<F: Fs> Journal<F> {
             })?;
         }
         let more = self.index_of(next).is_some();
+        self.is_followed |= !more && !values.is_empty();
         Ok((more || !values.is_empty()).then_some(Page { values, more }))
     }
 
