@@ -44,6 +44,7 @@ impl<F: Fs> Journal<F> {
             partly_read: Vec::new(),
             spent: Vec::new(),
             recycles: false,
+            is_followed: false,
             kept_after: Slot::MAX,
             met_unreadable: false,
             is_cut_short: false,
@@ -179,6 +180,8 @@ impl<F: Fs> Journal<F> {
             each(slot, &value);
             save.push((slot, value));
         }
+        // The last save may be in doubt, and then only the cache has it.
+        file.evict_before(segment.last_loaded_save.map_or(0, |(_, offset)| offset));
         if records.offset < file.size()? {
             self.partly_read.push(name);
         }
