@@ -59,3 +59,8 @@ Other limits count the bytes of a file, so a piece is padded to a quarter of wha
 ## The result
 
 The same cluster, at a lower rate, stored 140 bytes a write for records of 311. That stretch included the end of the load, whose batches are long and have no repeats.
+
+## A full log that stayed full
+
+The vote log leaves twice its untrimmed size free, so that a replica on the same disk can journal and checkpoint it. Once slots were packed, that was too little for the checkpoint, which holds the unpacked bytes.
+`gridlog-sim --lasting` found it in each of four seeds whose log fills its disks: the replicas could not save, so nothing was trimmed and writes stopped for good. The log now also leaves what packing has saved.

@@ -7,8 +7,12 @@ use gridlog_protocol::disk::{Partners, Record, WriteId};
 use gridlog_protocol::disk_history::DiskHistory;
 use gridlog_protocol::roster::Roster;
 use gridlog_protocol::wire::message::Progress;
+use gridlog_protocol::wire::vote::VoteHeader;
 use gridlog_protocol::{Ballot, FormatId, Incarnation, LogId, Membership, Slot};
 use serde::{Deserialize, Serialize};
+
+/// A value's size is rough, and may exceed that of its frame by this much though it is not packed.
+const ROUGH_BYTES: u64 = 64;
 
 /// All that must outlive the segment that it was written in.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,16 +56,18 @@ pub struct Place {
 #[derive(Debug, Default)]
 pub struct Ledger {
     pub summary: Summary,
-    /// The last vote for each untrimmed slot.
-    votes: BTreeMap<Slot, Place>,
+    /// The last vote for each untrimmed slot, and how much larger it is once unpacked.
+    votes: BTreeMap<Slot, (Place, u32)>,
+    /// Invariant: the sum of those amounts.
+    packed_away_bytes: u64,
 }
 
 impl Ledger {
     pub fn enter(&mut self, record: &Record, place: Place) {
         match record {
             Record::Promise(ballot) => self.promise(*ballot),
-            Record::Vote(vote) => self.vote(vote.slot, vote.ballot, place),
-            Record::Retract(slot) => _ = self.votes.remove(slot),
+            Record::Vote(vote) => self.vote(&vote.header(), place),
+            Record::Retract(slot) => self.forget(*slot),
             Record::Progress(progress) => self.advance(*progress),
             Record::Membership(membership) => self.summary.membership = Some(membership.clone()),
             Record::Whole => (self.summary.whole, self.summary.format) = (true, None),
@@ -91,35 +97,47 @@ impl Ledger {
     }
 
     pub fn place_of(&self, slot: Slot) -> Option<Place> {
-        self.votes.get(&slot).copied()
+        self.votes.get(&slot).map(|&(place, _)| place)
     }
 
     pub fn vote_count(&self) -> usize {
         self.votes.len()
     }
 
+    /// How much more the untrimmed votes would take if they were not packed.
+    pub fn packed_away_bytes(&self) -> u64 {
+        self.packed_away_bytes
+    }
+
     /// Where the vote for the lowest untrimmed slot lies.
     pub fn first_place(&self) -> Option<Place> {
-        self.votes.values().next().copied()
+        self.votes.values().next().map(|&(place, _)| place)
     }
 
     fn promise(&mut self, ballot: Ballot) {
         self.summary.promised = self.summary.promised.max(ballot);
     }
 
-    pub fn vote(&mut self, slot: Slot, ballot: Ballot, place: Place) {
-        self.promise(ballot);
-        if slot > self.summary.progress.trimmed {
-            self.votes.insert(slot, place);
+    pub fn vote(&mut self, vote: &VoteHeader, place: Place) {
+        self.promise(vote.ballot);
+        if vote.slot > self.summary.progress.trimmed {
+            self.forget(vote.slot);
+            let packed_away = u64::from(vote.size_bytes).saturating_sub(place.bytes + ROUGH_BYTES);
+            self.votes.insert(vote.slot, (place, packed_away as u32));
+            self.packed_away_bytes += packed_away;
+        }
+    }
+
+    fn forget(&mut self, slot: Slot) {
+        if let Some((_, packed_away)) = self.votes.remove(&slot) {
+            self.packed_away_bytes -= u64::from(packed_away);
         }
     }
 
     fn advance(&mut self, progress: Progress) {
         self.summary.progress.advance(progress);
-        while let Some(vote) = self.votes.first_entry()
-            && *vote.key() <= progress.trimmed
-        {
-            vote.remove();
+        while let Some(&first) = self.votes.keys().next().filter(|&&it| it <= progress.trimmed) {
+            self.forget(first);
         }
     }
 }

@@ -61,7 +61,7 @@ impl Scanned {
 
     pub fn enter_in(&self, ledger: &mut Ledger, place: Place) {
         match self {
-            Scanned::SyncedVote(vote) => ledger.vote(vote.slot, vote.ballot, place),
+            Scanned::SyncedVote(vote) => ledger.vote(vote, place),
             Scanned::Whole(record) => ledger.enter(record, place),
         }
     }

@@ -1,7 +1,7 @@
 //! When the log must stop growing.
 //!
 //! The log is trimmed only once replicas have saved it, and one of them may share this disk. So the
-//! log leaves twice its own untrimmed size free: once for a journal, and once for a checkpoint. A
+//! log leaves its own untrimmed size free for a journal, and its unpacked size for a checkpoint. A
 //! checkpoint may also have to rewrite a file that is far larger than the log, and gets room for that.
 
 use std::io;
@@ -35,7 +35,7 @@ impl<F: Fs> VoteLog<F> {
         let is_short = untrimmed_bytes <= self.options.max_segment_bytes / SHORT_LOG_DIVISOR;
         match self.neighbours_file_bytes {
             bytes if bytes <= untrimmed_bytes || is_short => 0,
-            bytes => bytes + untrimmed_bytes,
+            bytes => bytes + untrimmed_bytes + self.ledger.packed_away_bytes(),
         }
     }
 
@@ -64,35 +64,40 @@ impl<F: Fs> VoteLog<F> {
         Ok(self.fullness(self.fs.free_bytes()?).0)
     }
 
+    /// The room that a replica needs to journal and checkpoint the untrimmed log.
+    fn bytes_for_replica(&self) -> u64 {
+        2 * self.untrimmed_bytes() + self.ledger.packed_away_bytes()
+    }
+
     fn usable_bytes(&self, free_bytes: u64) -> u64 {
         // Without the rest of the newest segment, the room would drop by a whole segment at once.
         let unused_bytes = self.segments.get(&self.newest).map_or(0, Segment::unused_bytes);
         free_bytes + self.spares.surplus_bytes() + unused_bytes
     }
 
-    /// Whether a log of twice the length would be full: it would take as much again, and leave twice its size free.
+    /// Whether a log of twice the length would be full: it would take as much again, and leave twice the room for a replica.
     fn is_half_full(&self, free_bytes: u64) -> bool {
-        self.usable_bytes(free_bytes) < self.options.low_space_bytes + 5 * self.untrimmed_bytes()
+        self.usable_bytes(free_bytes)
+            < self.options.low_space_bytes + self.untrimmed_bytes() + 2 * self.bytes_for_replica()
             || self.ledger.vote_count() > self.most_slots / 2
     }
 
     /// Whether the disk is full, and whether it is exhausted too.
     fn fullness(&self, free_bytes: u64) -> (bool, bool) {
         let untrimmed_bytes = self.untrimmed_bytes();
-        let usable_bytes = self.usable_bytes(free_bytes);
-        let is_exhausted = usable_bytes <= 2 * untrimmed_bytes
-            || !self.spares.has_reserve()
-            || !self.backlog.is_empty();
+        let (usable_bytes, for_replica) = (self.usable_bytes(free_bytes), self.bytes_for_replica());
+        let is_exhausted =
+            usable_bytes <= for_replica || !self.spares.has_reserve() || !self.backlog.is_empty();
 
         let (mut wanted_bytes, mut most_slots) = (self.options.low_space_bytes, self.most_slots);
         if self.reported_full {
-            // Trimming a byte frees it, and the two that were left for it.
-            wanted_bytes += 3 * untrimmed_bytes / u64::from(RELIEF_PARTS);
+            // Trimming a byte frees it, and the room that was left for it.
+            wanted_bytes += (untrimmed_bytes + for_replica) / u64::from(RELIEF_PARTS);
             most_slots -= most_slots / usize::from(RELIEF_PARTS);
         }
         // The replica cannot use the log's own spare space.
         let file_bytes = self.bytes_for_file(untrimmed_bytes);
-        let is_full = usable_bytes < wanted_bytes + 2 * untrimmed_bytes
+        let is_full = usable_bytes < wanted_bytes + for_replica
             || file_bytes > 0 && free_bytes < wanted_bytes + file_bytes
             || self.ledger.vote_count() > most_slots;
         (is_full || is_exhausted, is_exhausted)
@@ -102,7 +107,8 @@ impl<F: Fs> VoteLog<F> {
     pub(super) fn is_short_of_space(&self) -> io::Result<bool> {
         let untrimmed_bytes = self.untrimmed_bytes();
         let for_replica = untrimmed_bytes + untrimmed_bytes.max(self.neighbours_file_bytes);
-        let wanted_bytes = self.options.low_space_bytes + for_replica;
+        let wanted_bytes =
+            self.options.low_space_bytes + for_replica + self.ledger.packed_away_bytes();
         Ok(self.spares.has_idle_files() && self.fs.free_bytes()? < wanted_bytes)
     }
 
