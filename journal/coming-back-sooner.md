@@ -93,6 +93,7 @@ We also let a lane pass over the commands of partitions whose snapshots include 
 **One replica did nothing for 5 s after its load.** Its first peer had not helped, and it then rested before it asked the second. It now asks each peer before it rests. The records cannot tell that rest from a peer that took 4.5 s to answer.
 
 **Journals lapsed 28 times.** By our estimate those disks of 32 GiB were full: a journal may take only a third of the free space, and one of 4 GB lasted through two checkpoints.
+The lapse that we followed came in the last seconds of a checkpoint, whose pace aimed to end just as the room did. It now aims to use half of the spare room. That has not run at full size.
 
 **Not built: replaying while the later snapshots are still being read.** An empty stand-in with the snapshot's slot would make the lanes skip a partition until it arrives, and the files would be read in the order of their slots.
 By calculation that saves 5 to 7 s of about 22. But half-parsed snapshots would look like waste to the compaction of memory, and would need a second bound on the change feed.
