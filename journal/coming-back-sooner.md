@@ -87,6 +87,15 @@ So a load now drops each file from the cache as it reads it, and the next bytes 
 **Parsing** decoded each file's record with the codec, checked it, and then measured it twice more. The usual item is now checked with a few vector operations, and any other takes the old way. A test compares the two on a million damaged items.
 For 30 million files the load's time outside the kernel went from 6.1 to 3.8 s, in one run each. What is left is mostly building the pages and hashing the entries.
 
+Both changes together were timed from a cold disk, alternately, on five cores of a machine that was compiling. The old program had link-time optimization, and the new one had none.
+
+| 30 million files, with 0.8 GB of journal | `63c9154a` | Afterwards |
+| --- | --- | --- |
+| Reading the snapshots, s | 5.2, 8.2, 4.8 | 2.7, 2.3, 2.6 |
+| Replaying the journal, s | 8.8, 7.4, 8.2 | 8.5, 6.4, 9.4 |
+
+The quiet machine was not free, so **nothing was measured at 100 million files.** `scripts/lose-a-zone.sh` now prints those phases, and `scripts/sudden-peak.sh` times a peak.
+
 **The replay** now builds each page's index on the lane that gets there first, and not on the thread that reads. That thread's part of the replay's CPU went from 12 to 9%.
 We also let a lane pass over the commands of partitions whose snapshots include the whole page. That gained nothing that we could see, with 6.7 s of CPU before and 7.4 after, so we took it out. The two busiest lanes had half of the work.
 
