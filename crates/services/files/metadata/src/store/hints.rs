@@ -12,12 +12,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::quality::FixedState;
 use gridlog_machine::cache::fetch_line;
+use smallvec::SmallVec;
 
 use super::{DirectoryId, Store};
 
 const WAYS: usize = 4;
-/// A larger table starts afresh when it must grow, since copying it would be a pause.
-const MOST_COPIED_BUCKETS: usize = 1 << 17;
 /// A directory that is deeper than this gets a hint only when it is used.
 const MOST_LEVELS: usize = 32;
 /// How many hints have their cache misses overlapped.
@@ -88,14 +87,20 @@ impl Hints {
     }
 
     pub fn make_room(&mut self, directories: usize) {
-        if self.0.get().is_none_or(|buckets| buckets.len() >= buckets_for(directories)) {
-            return;
-        }
-        let old = self.0.take().filter(|old| old.len() <= MOST_COPIED_BUCKETS).unwrap_or_default();
-        let hints = old.iter().flat_map(|bucket| bucket.0.iter().rev());
-        for hint in hints.map(|hint| hint.load(Relaxed)).filter(|&hint| hint != 0) {
-            self.remember(PathHash(hint), DirectoryId(hint as u32), directories);
-        }
+        let count = buckets_for(directories);
+        let Some(old) = self.0.get_mut().filter(|old| old.len() < count) else { return };
+        // Each new bucket takes its hints from one old bucket, so this is one pass in order.
+        let halvings = (count / old.len()).ilog2();
+        let bucket_at = |index: usize| {
+            let (mut kept, mut ways) = ([0; WAYS + 1], 0);
+            for hint in old[index >> halvings].0.iter().map(|hint| hint.load(Relaxed)) {
+                let belongs = PathHash(hint).index(count) == index;
+                kept[ways] = if belongs { hint } else { 0 };
+                ways += usize::from(belongs);
+            }
+            Bucket(std::array::from_fn(|way| kept[way].into()))
+        };
+        *old = (0..count).map(bucket_at).collect();
     }
 
     /// Drops the hints at places that the table of directories no longer has. If most of the table
@@ -116,12 +121,19 @@ impl Hints {
 }
 
 impl Store {
-    /// For a store that has just been restored, in which siblings are neighbours and no place is
-    /// free. Without a hint nothing can be prefetched, and a replay comes to most directories once.
+    /// For a store that has just been restored, in which no place is free.
     pub(super) fn hint_at_every_directory(&self) {
+        self.hint_at((1..self.directories.len() as u32).map(DirectoryId));
+    }
+
+    /// For directories that have just got their paths. It is quickest if siblings are neighbours.
+    ///
+    /// Without a hint nothing can be prefetched, and most directories of a large tree are used rarely.
+    #[inline(never)]
+    pub(super) fn hint_at(&self, directories: impl IntoIterator<Item = DirectoryId>) {
         let count = self.directories.len();
         let (mut parent, mut path) = (DirectoryId::ROOT, Some(Vec::new()));
-        let mut hints = (1..count as u32).map(DirectoryId).filter_map(|id| {
+        let mut hints = directories.into_iter().filter_map(|id| {
             let directory = self.directory(id);
             if directory.parent != parent {
                 (parent, path) = (directory.parent, self.path_of(directory.parent, MOST_LEVELS));
@@ -134,7 +146,7 @@ impl Store {
             self.hints.prefetch(hash);
             Some((hash, id))
         });
-        let mut group = Vec::with_capacity(GROUP);
+        let mut group = SmallVec::<[_; GROUP]>::new();
         while let Some(first) = hints.next() {
             group.extend(std::iter::once(first).chain(hints.by_ref().take(GROUP - 1)));
             group.drain(..).for_each(|(hash, id)| self.hints.remember(hash, id, count));

@@ -13,6 +13,7 @@ impl Store {
     /// [split children](Subtrees::split_children).
     pub fn insert_subtrees(&mut self, directory: DirectoryId, subtrees: &Subtrees<'_>) {
         let (ids, packed_directories) = self.allocate_directories(directory, subtrees);
+        self.hint_at(ids[1..].iter().copied());
         let mut entries: Vec<_> = subtrees.entries.iter().map(|it| (it.name, it.record)).collect();
         for (parsed, packed) in subtrees.directories[1..].iter().zip(&packed_directories) {
             entries[parsed.entry].1 = packed;
