@@ -33,3 +33,16 @@ pub fn fetch_line<T>(address: *const T) {
 
 #[cfg(not(target_arch = "x86_64"))]
 pub fn fetch_line<T>(_address: *const T) {}
+
+/// As [`fetch_line`], for memory that will be used once, and should not displace what is used often.
+#[cfg(target_arch = "x86_64")]
+#[inline]
+#[allow(unsafe_code)]
+pub fn fetch_line_once<T>(address: *const T) {
+    use std::arch::x86_64::{_MM_HINT_NTA, _mm_prefetch};
+    // SAFETY: as for `fetch_line`.
+    unsafe { _mm_prefetch::<_MM_HINT_NTA>(address.cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+pub fn fetch_line_once<T>(_address: *const T) {}

@@ -12,6 +12,7 @@ mod hidden;
 mod labels;
 mod layout;
 mod namespace;
+mod lines;
 mod parity;
 mod path;
 mod search;

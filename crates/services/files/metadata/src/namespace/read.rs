@@ -13,6 +13,7 @@ use crate::api::{
     Answer, Attributes, DEFAULT_DIRECTORY_MODE, Error, Kind, MAX_PATH_BYTES, Op, Outcome,
     ROOT_PARTITION, Redirect, Reply,
 };
+use crate::lines;
 use crate::path::Path;
 use crate::store::{self, DirectoryId, Packed};
 
@@ -74,6 +75,9 @@ pub(super) fn read_all(
     for (index, (reading, (short_cut, request))) in readings.iter().zip(short_cuts).enumerate() {
         let &Reading { machine, log_ms, query } = reading;
         result.clear();
+        if !matches!(short_cut, ShortCut::None) && requests[request].reads_whole_leaf() {
+            lines::fetch_next_queued();
+        }
         if let ShortCut::Stat | ShortCut::FullStat = short_cut
             && let Some((directory, found)) = requests[request].found()
             && !found.is_placeholder()

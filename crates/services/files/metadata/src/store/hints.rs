@@ -15,6 +15,7 @@ use gridlog_machine::cache::fetch_line;
 use smallvec::SmallVec;
 
 use super::{DirectoryId, Store};
+use crate::lines::{Line, line_of};
 
 const WAYS: usize = 4;
 /// A directory that is deeper than this gets a hint only when it is used.
@@ -70,9 +71,10 @@ impl Hints {
         (hint != 0 && (hint as u32 as usize) < directories).then_some(DirectoryId(hint as u32))
     }
 
-    #[inline]
-    pub fn prefetch(&self, path: PathHash) {
-        self.bucket(path).into_iter().for_each(|bucket| fetch_line(bucket));
+    /// What [`guess`](Self::guess) will read.
+    #[inline(always)]
+    pub fn line(&self, path: PathHash) -> Line {
+        self.bucket(path).map_or(line_of(self), line_of)
     }
 
     pub fn remember(&self, path: PathHash, directory: DirectoryId, directories: usize) {
@@ -143,7 +145,7 @@ impl Store {
             push_name(path, directory.name());
             let hash = PathHash::of(path);
             path.truncate(above);
-            self.hints.prefetch(hash);
+            fetch_line(self.hints.line(hash));
             Some((hash, id))
         });
         let mut group = SmallVec::<[_; GROUP]>::new();

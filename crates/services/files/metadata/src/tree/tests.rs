@@ -297,7 +297,7 @@ fn no_one_bit_that_changes_in_a_page_changes_a_lookup_without_a_report() {
         let mut page = sound.clone();
         page.flip(bit);
         for name in (0..50).map(|n| format!("part-{n:04}").into_bytes()) {
-            page.prefetch_cell(&name);
+            page.candidates_and_span(&name);
             let is_wrong = page.get(&name) != map.get(&name).map(Vec::as_slice);
             assert!(alteration::take().is_some() || !is_wrong, "bit {bit}");
             changed += usize::from(is_wrong);
