@@ -3,7 +3,7 @@
 use gridlog_machine::codec;
 
 use crate::search::last_slash;
-use crate::store::{PrefetchRequest, Reach, Store};
+use crate::store::{PrefetchRequest, PrefetchRequests, Reach, Store};
 
 /// The leading fields of an [`Op`](crate::api::Op). Nothing in them is validated.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,7 +59,7 @@ impl<'a> OperationHeader<'a> {
     }
 
     #[inline(always)]
-    pub fn add_prefetch_requests(self, store: &'a Store, requests: &mut Vec<PrefetchRequest<'a>>) {
+    pub fn add_prefetch_requests(self, store: &'a Store, requests: &mut PrefetchRequests<'a>) {
         use OperationHeader::*;
         let (path, reach) = match self {
             List(path, after) => return add(store, path, after, Reach::Page, requests),
@@ -98,7 +98,7 @@ fn add<'a>(
     path: &'a [u8],
     name: Option<&'a [u8]>,
     reach: Reach,
-    requests: &mut Vec<PrefetchRequest<'a>>,
+    requests: &mut PrefetchRequests<'a>,
 ) {
     requests.push(PrefetchRequest::new(store, path, path.len(), name.unwrap_or(&[]), reach));
 }
@@ -108,7 +108,7 @@ fn add_for_entry<'a>(
     store: &'a Store,
     path: &'a [u8],
     reach: Reach,
-    requests: &mut Vec<PrefetchRequest<'a>>,
+    requests: &mut PrefetchRequests<'a>,
 ) {
     if let Some(slash) = last_slash(path) {
         requests.push(PrefetchRequest::new(store, path, slash, &path[slash + 1..], reach));

@@ -1,10 +1,12 @@
 //! Dispatches queries, and answers `stat`. Attributes are copied from the store's pages straight
 //! into the answer, in the encoding of an [`Outcome`].
 
+use std::cell::Cell;
 use std::ops::ControlFlow;
 
 use gridlog_machine::cache::fetch_line;
 use gridlog_machine::{Reading, StateMachine, codec};
+use smallvec::SmallVec;
 
 use super::command::{Command, Parsed, Refusal};
 use super::old_versions::View;
@@ -14,15 +16,21 @@ use crate::api::{
     ROOT_PARTITION, Redirect, Reply,
 };
 use crate::lines;
-use crate::path::Path;
-use crate::store::{self, DirectoryId, Packed};
+use crate::path::{Path, is_encoded_name};
+use crate::store::{self, DirectoryId, Packed, PrefetchRequest};
 
 /// The encoded prefix of `Ok(Answer::Stat(..))`. Every test that decodes that answer checks it.
 const OK_STAT: [u8; 2] = [0, 4];
 /// The same for [`Answer::FullStat`].
 const OK_FULL_STAT: [u8; 2] = [0, 14];
 
-const USUAL_PAGE_BYTES: usize = 8 << 10;
+const USUAL_GROUP: usize = 64;
+/// A thread keeps its buffer for answers unless that has grown beyond this.
+const MOST_KEPT_BYTES: usize = 32 << 10;
+
+thread_local! {
+    static ANSWER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 const ROOT: Attributes = Attributes {
     kind: Kind::Directory,
@@ -51,8 +59,8 @@ pub(super) fn read_all(
         fetch_line(&machine.partition);
         machine.store.prefetch_for_lookup();
     }
-    let mut requests = Vec::with_capacity(readings.len());
-    let mut short_cuts = Vec::with_capacity(readings.len());
+    let mut requests = store::PrefetchRequests::new();
+    let mut short_cuts = SmallVec::<[_; USUAL_GROUP]>::new();
     for Reading { machine, query, .. } in readings {
         let (before, header) = (requests.len(), OperationHeader::of(query));
         if let Some((header, _)) = header {
@@ -71,35 +79,32 @@ pub(super) fn read_all(
     }
     store::prefetch::<true>(&mut requests);
 
-    let mut result = Vec::with_capacity(USUAL_PAGE_BYTES);
-    for (index, (reading, (short_cut, request))) in readings.iter().zip(short_cuts).enumerate() {
-        let &Reading { machine, log_ms, query } = reading;
+    let (requests, mut result) = (&requests[..], ANSWER.take());
+    for (index, (reading, &(short_cut, request))) in readings.iter().zip(&short_cuts).enumerate() {
+        let (&Reading { machine, log_ms, query }, request) = (reading, requests.get(request));
         result.clear();
-        if !matches!(short_cut, ShortCut::None) && requests[request].reads_whole_leaf() {
+        let request = request.filter(|_| short_cut != ShortCut::None);
+        if request.is_some_and(PrefetchRequest::reads_whole_leaf) {
             lines::fetch_next_queued();
         }
-        if let ShortCut::Stat | ShortCut::FullStat = short_cut
-            && let Some((directory, found)) = requests[request].found()
-            && !found.is_placeholder()
-        {
-            let seen = (machine.view(directory, log_ms), found);
-            match short_cut {
-                ShortCut::FullStat => append_full_stat(seen, &mut result),
-                _ => append_stat(seen, &mut result),
+        match (short_cut, request) {
+            (ShortCut::Directory, Some(request)) => {
+                machine.read_in(request.directory(), log_ms, query, &mut result);
             }
-        } else if let ShortCut::Directory = short_cut {
-            machine.read_in(requests[request].directory(), log_ms, query, &mut result);
-        } else {
-            machine.read(log_ms, query, &mut result);
+            (_, Some(request)) if machine.stat_by(request, short_cut, log_ms, &mut result) => {}
+            _ => machine.read(log_ms, query, &mut result),
         }
         if answer(index, &result).is_break() {
-            return;
+            break;
         }
+    }
+    if result.capacity() <= MOST_KEPT_BYTES {
+        ANSWER.set(result);
     }
 }
 
 /// What a query may take from its prefetching.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum ShortCut {
     None,
     Stat,
@@ -115,6 +120,38 @@ fn is_valid_if_found(path: &[u8]) -> bool {
 }
 
 impl Namespace {
+    /// Answers a `stat` from its prefetching, or appends nothing and returns false.
+    #[inline(always)]
+    fn stat_by(
+        &self,
+        request: &PrefetchRequest<'_>,
+        short_cut: ShortCut,
+        log_ms: u64,
+        result: &mut Vec<u8>,
+    ) -> bool {
+        match request.found() {
+            Some((directory, Some(found))) if !found.is_placeholder() => {
+                let seen = (self.view(directory, log_ms), found);
+                match short_cut {
+                    ShortCut::FullStat => append_full_stat(seen, result),
+                    _ => append_stat(seen, result),
+                }
+            }
+            Some((directory, None)) if self.may_deny(directory, request.name()) => {
+                codec::append(&Reply::Err(Error::NotFound), result);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Whether `name` is valid, and no other partition can have it in `directory`.
+    #[inline(never)]
+    fn may_deny(&self, directory: DirectoryId, name: &[u8]) -> bool {
+        self.check_partition();
+        is_encoded_name(name) && self.split(directory).is_none() && self.disputed.is_empty()
+    }
+
     /// Answers a query. `listed` is the directory at a list's path, if that is known.
     pub(super) fn read_in(
         &self,

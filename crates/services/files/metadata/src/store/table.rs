@@ -112,7 +112,8 @@ impl<T: Shared> Table<T> {
     fn get_mut(&mut self, index: usize) -> Option<&mut T> {
         let (group, chunk, offset) = split(index);
         let number = group * GROUP_CHUNKS + chunk;
-        let is_owned = self.owned.get(number / 64).is_some_and(|bits| bits >> (number % 64) & 1 != 0);
+        let is_owned =
+            self.owned.get(number / 64).is_some_and(|bits| bits >> (number % 64) & 1 != 0);
         if !is_owned || *self.is_cloned.get_mut() {
             self.take_chunk(group, chunk)?;
         }
