@@ -178,8 +178,24 @@ fn buckets_for(directories: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::Error;
+    use crate::api::{Error, Kind};
     use crate::path::Path;
+    use crate::store::Record;
+
+    #[test]
+    fn nearly_every_directory_has_a_hint_before_it_is_used_and_after_the_table_has_grown() {
+        let (mut store, volume) = (Store::new(), "/v".to_owned());
+        let paths =
+            Vec::from_iter([volume].into_iter().chain((0..5000).map(|it| format!("/v/{it}"))));
+        for (id, path) in (1..).zip(&paths) {
+            let place = store.locate(Path::of_stored(path)).unwrap();
+            store.set(&place, Some(&Record::blank(Kind::Directory, id)));
+        }
+        let is_hinted = |it: &&String| {
+            store.hinted(PathHash::of(it.as_bytes()), Path::of_stored(it), it.len()).is_some()
+        };
+        assert!(paths.iter().filter(is_hinted).count() > paths.len() * 9 / 10);
+    }
 
     #[test]
     fn a_hint_that_has_come_to_lead_beyond_the_table_is_passed_over() {

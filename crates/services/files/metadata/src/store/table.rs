@@ -217,10 +217,43 @@ fn split(index: usize) -> (usize, usize, usize) {
 #[cfg(test)]
 mod tests {
     use gridlog_machine::alteration;
+    use rand::prelude::*;
 
+    use super::{Shared, Table};
     use crate::api::Kind;
     use crate::path::Path;
     use crate::store::{Record, Store};
+
+    impl Shared for u32 {
+        fn prefetch_count(&self) {}
+    }
+
+    #[test]
+    fn a_change_never_shows_in_a_clone_whatever_was_changed_before() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut all = vec![(Table::of(0u32), vec![0u32])];
+        for step in 1..30_000 {
+            let chosen = rng.random_range(0..all.len());
+            let (table, model) = &mut all[chosen];
+            let index = rng.random_range(0..model.len());
+            match rng.random_range(0..400) {
+                0..4 => {
+                    let clone = (table.clone(), model.clone());
+                    all.push(clone);
+                }
+                4 => (table.truncate(index + 1), model.truncate(index + 1)).0,
+                5..16 => (0..index.min(9) * 900 + 1).for_each(|_| {
+                    table.push(step);
+                    model.push(step);
+                }),
+                _ => (table[index], model[index]) = (step, step),
+            }
+            if all.len() > 3 {
+                let (table, model) = all.swap_remove(rng.random_range(0..all.len()));
+                assert!((0..table.len()).map(|index| table[index]).eq(model), "step {step}");
+            }
+        }
+    }
 
     /// The limit on errors of memory in `docs/guarantees.md`. Such a pointer has no checksum.
     #[test]

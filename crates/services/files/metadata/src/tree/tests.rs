@@ -39,7 +39,7 @@ fn assert_same(tree: &Tree, map: &Map) {
 /// Checks that every node but the root is well filled, and returns the height.
 fn balanced_height(tree: &Tree) -> usize {
     let Tree::Branch(branch) = tree else { return 1 };
-    assert_eq!(branch.keys().len() + 1, branch.children.len());
+    assert_eq!(branch.separators.keys().len() + 1, branch.children.len());
     let height = balanced_height(branch.children[0].get());
     for child in branch.children.iter().map(Child::get) {
         assert!((MIN_FANOUT..=MAX_FANOUT).contains(&child.fanout()));
@@ -174,7 +174,7 @@ fn heap_bytes(tree: &Tree) -> usize {
         Tree::Branch(branch) => {
             let names: usize = branch.separators.all().map(|name| 4 + name.len()).sum();
             let own = spares::capacity_for(2 + names)
-                + size_of_val(branch.keys())
+                + size_of_val(branch.separators.keys())
                 + branch.children.capacity() * size_of::<Child>();
             2 * HEADER_BYTES
                 + size_of::<Branch>()
