@@ -1,8 +1,6 @@
 //! A vector whose clones share their memory.
 
 use std::ops::{Index, IndexMut};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use gridlog_machine::cache::fetch_line;
 use smallvec::{SmallVec, smallvec};
@@ -29,35 +27,16 @@ impl<T> Shared for Level<T> {
 
 /// Three levels, so that neither growing nor the first change after a clone copies more than some
 /// kilobytes, even with tens of millions of items.
+#[derive(Clone)]
 pub struct Table<T> {
     /// Nearly every table has one group, and holding that in place saves a lookup a cache miss.
     groups: SmallVec<[Level<Level<T>>; 1]>,
     len: usize,
-    /// A bit for each chunk that this table is known to have to itself. A chunk's own count of references
-    /// lies on another page than most of its items, and in the same set of the cache as all other counts.
-    ///
-    /// Invariant: unless `is_cloned`, nothing else refers to a chunk that has its bit, or to its group.
-    owned: SmallVec<[u64; GROUP_CHUNKS / 64]>,
-    is_cloned: AtomicBool,
-}
-
-impl<T> Clone for Table<T> {
-    fn clone(&self) -> Self {
-        // Whoever changes this table next has exclusive access, which orders that after this.
-        self.is_cloned.store(true, Relaxed);
-        Table::with_groups(self.groups.clone(), self.len)
-    }
-}
-
-impl<T> Table<T> {
-    fn with_groups(groups: SmallVec<[Level<Level<T>>; 1]>, len: usize) -> Self {
-        Table { groups, len, owned: SmallVec::new(), is_cloned: false.into() }
-    }
 }
 
 impl<T: Shared> Table<T> {
     pub fn of(first: T) -> Self {
-        Table::with_groups(smallvec![single(single(first))], 1)
+        Table { groups: smallvec![single(single(first))], len: 1 }
     }
 
     pub fn len(&self) -> usize {
@@ -79,7 +58,6 @@ impl<T: Shared> Table<T> {
     pub fn truncate(&mut self, len: usize) {
         assert!((1..=self.len).contains(&len), "a table is never empty");
         let (group, chunk, offset) = split(len - 1);
-        self.owned.clear();
         self.groups.truncate(group + 1);
         cut_after(&mut self.groups[group], chunk);
         cut_after(self.chunk_mut(group, chunk), offset);
@@ -100,42 +78,15 @@ impl<T: Shared> Table<T> {
         mut index: usize,
         mut change: impl FnMut(&mut T) -> Option<usize>,
     ) -> bool {
+        let groups = &mut self.groups[..];
         for _ in 0..self.len {
-            let Some(item) = self.get_mut(index) else { break };
+            let (group, chunk, offset) = split(index);
+            let chunk = groups.get_mut(group).and_then(|it| unshare(it).get_mut(chunk));
+            let Some(item) = chunk.and_then(|it| unshare(it).get_mut(offset)) else { break };
             let Some(next) = change(item) else { return true };
             index = next;
         }
         false
-    }
-
-    #[inline(always)]
-    fn get_mut(&mut self, index: usize) -> Option<&mut T> {
-        let (group, chunk, offset) = split(index);
-        let number = group * GROUP_CHUNKS + chunk;
-        let is_owned =
-            self.owned.get(number / 64).is_some_and(|bits| bits >> (number % 64) & 1 != 0);
-        if !is_owned || *self.is_cloned.get_mut() {
-            self.take_chunk(group, chunk)?;
-        }
-        let items = self.groups.get(group)?.get(chunk)?.as_ptr().cast_mut();
-        #[allow(unsafe_code)]
-        // SAFETY: by the invariant of `owned`, only this table leads to the chunk, and the result borrows the
-        // table exclusively. The pointer is the allocation's own, and does not come from a shared reference.
-        unsafe { &mut *items }.get_mut(offset)
-    }
-
-    /// Copies the chunk and its group if they are shared, and notes that they no longer are.
-    #[cold]
-    #[inline(never)]
-    fn take_chunk(&mut self, group: usize, chunk: usize) -> Option<()> {
-        if std::mem::take(self.is_cloned.get_mut()) {
-            self.owned.clear();
-        }
-        unshare(unshare(self.groups.get_mut(group)?).get_mut(chunk)?);
-        let number = group * GROUP_CHUNKS + chunk;
-        self.owned.resize(self.owned.len().max(number / 64 + 1), 0);
-        self.owned[number / 64] |= 1 << (number % 64);
-        Some(())
     }
 
     #[inline(always)]
@@ -153,6 +104,15 @@ impl<'a, T> TableReader<'a, T> {
         let (group, chunk, offset) = split(index);
         self.0.get(group)?.get(chunk)?.get(offset)
     }
+
+    /// The same, and asks for the count of references that a change to the item will read.
+    #[inline(always)]
+    pub fn get_for_change(&self, index: usize) -> Option<&'a T> {
+        let (group, chunk, offset) = split(index);
+        let chunk = self.0.get(group)?.get(chunk)?;
+        fetch_line(chunk.heap_ptr());
+        chunk.get(offset)
+    }
 }
 
 impl<T> Index<usize> for Table<T> {
@@ -168,7 +128,8 @@ impl<T> Index<usize> for Table<T> {
 impl<T: Shared> IndexMut<usize> for Table<T> {
     #[inline(always)]
     fn index_mut(&mut self, index: usize) -> &mut T {
-        self.get_mut(index).expect("the index is within the table")
+        let (group, chunk, offset) = split(index);
+        &mut unshare(self.chunk_mut(group, chunk))[offset]
     }
 }
 
@@ -217,43 +178,10 @@ fn split(index: usize) -> (usize, usize, usize) {
 #[cfg(test)]
 mod tests {
     use gridlog_machine::alteration;
-    use rand::prelude::*;
 
-    use super::{Shared, Table};
     use crate::api::Kind;
     use crate::path::Path;
     use crate::store::{Record, Store};
-
-    impl Shared for u32 {
-        fn prefetch_count(&self) {}
-    }
-
-    #[test]
-    fn a_change_never_shows_in_a_clone_whatever_was_changed_before() {
-        let rng = &mut StdRng::seed_from_u64(1);
-        let mut all = vec![(Table::of(0u32), vec![0u32])];
-        for step in 1..30_000 {
-            let chosen = rng.random_range(0..all.len());
-            let (table, model) = &mut all[chosen];
-            let index = rng.random_range(0..model.len());
-            match rng.random_range(0..400) {
-                0..4 => {
-                    let clone = (table.clone(), model.clone());
-                    all.push(clone);
-                }
-                4 => (table.truncate(index + 1), model.truncate(index + 1)).0,
-                5..16 => (0..index.min(9) * 900 + 1).for_each(|_| {
-                    table.push(step);
-                    model.push(step);
-                }),
-                _ => (table[index], model[index]) = (step, step),
-            }
-            if all.len() > 3 {
-                let (table, model) = all.swap_remove(rng.random_range(0..all.len()));
-                assert!((0..table.len()).map(|index| table[index]).eq(model), "step {step}");
-            }
-        }
-    }
 
     /// The limit on errors of memory in `docs/guarantees.md`. Such a pointer has no checksum.
     #[test]
