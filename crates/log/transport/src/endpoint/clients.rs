@@ -5,11 +5,14 @@
 
 use std::collections::BinaryHeap;
 
-use gridlog_protocol::{ConnId, Formats, Principal};
+use gridlog_machine::cache::fetch_span;
+use gridlog_protocol::{ConnId, Formats, LogFormat, Principal};
 use mio::Token;
 
 use super::connection::{Connection, Key, Party};
 use super::hangup::Hangup;
+use super::mailboxes::Local;
+use super::serving::ROUND_SOCKETS;
 use super::{Endpoint, Notice, socket};
 use crate::frame::HEADER_BYTES;
 use crate::handshake::Rejection;
@@ -26,11 +29,12 @@ impl Endpoint {
     #[inline]
     pub fn answer(&mut self, conn: ConnId, responses: &[u8]) {
         let Some(&key) = self.clients.get(&conn) else { return };
-        let Connection { outbox, client, .. } = &mut self.connections[key];
+        let Connection { outbox, client, stream, .. } = &mut self.connections[key];
         if outbox.len() >= self.limits.client_queue_bytes {
             return self.close(key, Hangup::Hoarding);
         }
         if outbox.is_empty() {
+            stream.local.iter().for_each(Local::prefetch_outgoing);
             let clients = if self.beat.is_some() { 0 } else { self.clients.len() };
             self.corking.on_first(key, &mut client.cork, clients, self.now);
             let expected_bytes = if client.cork.is_held { USUAL_CORKED_BYTES } else { 0 };
@@ -42,6 +46,18 @@ impl Endpoint {
         if !client.cork.is_held || outbox.len() >= MOST_CORKED_BYTES {
             self.uncork(key);
         }
+    }
+
+    /// Only a hint that this client is about to be answered. Among a thousand clients each lookup is a
+    /// few cache misses, and those of lookups that follow each other at once overlap.
+    #[inline]
+    pub fn expect_answer(&self, conn: ConnId) {
+        self.clients.get(&conn).inspect(|&&key| self.prefetch_connection(key));
+    }
+
+    #[inline]
+    pub(super) fn prefetch_connection(&self, key: Key) {
+        self.connections.get(key).inspect(|&it| fetch_span(it, size_of::<Connection>()));
     }
 
     #[inline]
@@ -72,6 +88,10 @@ impl Endpoint {
         if is_confined {
             socket::limit_unsent_bytes(&self.connections[key].stream.socket);
         }
+        // Release 0.3 knows of no offers.
+        if formats.newest >= LogFormat::V6 {
+            self.offer_mailboxes(key);
+        }
         self.welcome(key, Party::Client(conn), formats);
         let introduction = self.connections[key].stream.take_introduction();
         self.notices.push(Notice::ClientOpened(conn, holder, introduction));
@@ -81,10 +101,13 @@ impl Endpoint {
     /// Follows each read of a client's socket, and hands that to an I/O thread if the event loop is busy.
     #[inline]
     pub(super) fn delegate_if_busy(&mut self, key: Key) -> Result<(), Hangup> {
-        let is_busy = self.io_threads.on_read(self.limits.busy_reads_per_second, self.now);
+        let is_behind = self.tenants.waiting.len() > ROUND_SOCKETS;
+        let is_busy =
+            self.io_threads.on_read(self.limits.busy_reads_per_second, is_behind, self.now);
         let Connection { stream, blocked, .. } = &mut self.connections[key];
         // A thread would report bytes that are waiting, but not the room that a full socket awaits.
-        if is_busy && stream.delegated.is_none() && !*blocked {
+        let has_mailboxes = stream.local.as_ref().is_some_and(Local::has_mailboxes);
+        if is_busy && stream.delegated.is_none() && !*blocked && !has_mailboxes {
             self.poller.forget(&stream.socket)?;
             stream.delegated = Some(self.io_threads.delegate(stream.socket.clone(), Token(key)));
         }
@@ -99,8 +122,19 @@ impl Endpoint {
         }
     }
 
-    fn is_full(&self) -> bool {
-        self.connections.len() - self.strangers.len() >= self.limits.connections
+    /// Whether it has no descriptor for another connection, even once mailboxes have given up theirs.
+    fn is_full(&mut self) -> bool {
+        while self.descriptors_in_use() >= self.limits.connections {
+            if !self.release_a_bell() {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Of those that [`Limits::connections`](super::Limits::connections) bounds.
+    pub(super) fn descriptors_in_use(&self) -> usize {
+        self.connections.len() - self.strangers.len() + self.mailboxes.descriptors()
     }
 
     /// A connection of the tenant that has the most, if that is `at_least` so many.
