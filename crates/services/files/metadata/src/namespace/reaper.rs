@@ -194,10 +194,13 @@ impl Namespace {
         arrived: u64,
         actions: &mut Actions,
     ) {
-        let is_split = self.layout.find(Path::of_stored(&entry_path(trash, arrived))).is_some();
-        let takes_any = is_split && !format_4::governs(at);
+        let mut takes_any = None;
         for _ in 0..2 {
             let Some(note) = self.first_expired(trash, at.log_ms) else { return };
+            let takes_any = *takes_any.get_or_insert_with(|| {
+                let split = self.layout.find(Path::of_stored(&entry_path(trash, arrived)));
+                split.is_some() && !format_4::governs(at)
+            });
             let path = entry_path(trash, note.id);
             let weight =
                 self.found(&self.known_place(Path::of_stored(&path))).and_then(|it| it.weight);

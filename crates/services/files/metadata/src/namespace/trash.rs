@@ -77,7 +77,20 @@ impl Disposal {
 }
 
 pub fn entry_path(trash: &str, id: u64) -> String {
-    format!("{trash}/e{id:016x}")
+    path_in(trash, 'e', &[id])
+}
+
+/// Every delete needs several of these, and `format!` takes five times as long.
+fn path_in(trash: &str, letter: char, numbers: &[u64]) -> String {
+    let mut path = String::with_capacity(trash.len() + 2 + 16 * numbers.len());
+    path.push_str(trash);
+    path.extend(['/', letter]);
+    for number in numbers {
+        let digit = |at: usize| b"0123456789abcdef"[(number >> (60 - 4 * at)) as usize % 16];
+        let digits: [u8; 16] = std::array::from_fn(digit);
+        path.push_str(str::from_utf8(&digits).expect("it is ASCII"));
+    }
+    path
 }
 
 /// The ID under which the entry at `path` is filed, if it is at the top of a trash.
@@ -92,11 +105,15 @@ pub fn arrival_path(trash: &str) -> String {
 }
 
 fn note_name(id: u64) -> String {
-    format!("n{id:016x}")
+    note_path("", id).split_off(1)
+}
+
+fn note_path(trash: &str, id: u64) -> String {
+    path_in(trash, 'n', &[id])
 }
 
 fn queue_path(trash: &str, note: &Record) -> String {
-    format!("{trash}/q{:016x}{:016x}", note.mtime_ms, note.id)
+    path_in(trash, 'q', &[note.mtime_ms, note.id])
 }
 
 /// The log time at which the entry of this note expires, in the trash that has this record.
@@ -175,7 +192,7 @@ impl Namespace {
 
     /// The log time at which an entry expires, if it is in this trash.
     pub(super) fn expiry_of(&self, trash: &str, id: u64) -> Option<u64> {
-        let note = self.hidden_record(&format!("{trash}/{}", note_name(id)))?;
+        let note = self.hidden_record(&note_path(trash, id))?;
         Some(expiry_ms(&self.hidden_record(trash)?, &note))
     }
 
@@ -312,26 +329,38 @@ impl Namespace {
 
     /// Files the entry that has just arrived in the trash from `path`.
     pub(super) fn file_in_trash(&mut self, at: Moment, trash: &str, id: u64, path: Path<'_>) {
-        let id = if format_4::governs(at) { id } else { self.free_id_in_trash(at, trash, id) };
-        let name = entry_path(trash, id);
-        self.discard(Path::of_stored(&name), &mut Actions::default());
+        let is_taken = self.hidden_record(&entry_path(trash, id)).is_some();
+        let keeps_id = !is_taken || format_4::governs(at);
+        let id = if keeps_id { id } else { self.free_id_in_trash(at, trash, id) };
+        let (name, arrived) = (entry_path(trash, id), arrival_path(trash));
+        let name = Path::of_stored(&name);
+        if is_taken {
+            self.discard(name, &mut Actions::default());
+        }
         self.remove_notes(trash, id);
-        let arrived = arrival_path(trash);
-        self.rename_in_place(Path::of_stored(&arrived), Path::of_stored(&name).name());
-        self.end_leases_below(at, Path::of_stored(&name));
+        self.rename_in_place(Path::of_stored(&arrived), name.name());
+        let entry = self.hidden_record(name.as_str());
+        if entry.as_ref().is_some_and(Record::is_directory) {
+            self.end_leases_below(at, name);
+        }
         if self.hidden_record(trash).is_none_or(|it| it.is_placeholder()) {
             return;
         }
-        if let Some(leased) = self.hidden_record(&name).filter(|it| it.grant.is_some()) {
-            self.set_entry(Path::of_stored(&name), Some(&Record { grant: None, ..leased }));
+        if let Some(leased) = entry.filter(|it| it.grant.is_some()) {
+            self.set_entry(name, Some(&Record { grant: None, ..leased }));
         }
+        self.add_notes(at, trash, id, path);
+    }
+
+    /// Notes that the entry with this ID has just been deleted from `path`.
+    pub(super) fn add_notes(&mut self, at: Moment, trash: &str, id: u64, path: Path<'_>) {
         let (at, mtime_ms) = (Moment { position: Position(id), ..at }, Some(at.log_ms));
         let note = |data| Record {
             version: NOTE_VERSION,
             ..new_record(at, Kind::File, &Fields { mtime_ms, data, ..Fields::default() })
         };
         let (queued, note) = (note(None), note(Some(path.as_str().as_bytes())));
-        self.set_entry(Path::of_stored(&format!("{trash}/{}", note_name(id))), Some(&note));
+        self.set_entry(Path::of_stored(&note_path(trash, id)), Some(&note));
         self.set_entry(Path::of_stored(&queue_path(trash, &note)), Some(&queued));
     }
 
@@ -368,20 +397,21 @@ impl Namespace {
     pub(super) fn refile_in_trash(&mut self, path: Path<'_>, id: u64) {
         let (Some(old), trash) = (id_in_trash(path), path.parent().as_str()) else { return };
         self.rename_in_place(path, Path::of_stored(&entry_path(trash, id)).name());
-        let note_path = |id| format!("{trash}/{}", note_name(id));
-        let Some(note) = self.hidden_record(&note_path(old)) else { return };
+        let Some(note) = self.hidden_record(&note_path(trash, old)) else { return };
         let queued = self.hidden_record(&queue_path(trash, &note)).expect("each note is queued");
         self.remove_notes(trash, old);
         let (note, queued) = (Record { id, ..note }, Record { id, ..queued });
-        self.set_entry(Path::of_stored(&note_path(id)), Some(&note));
+        self.set_entry(Path::of_stored(&note_path(trash, id)), Some(&note));
         self.set_entry(Path::of_stored(&queue_path(trash, &note)), Some(&queued));
     }
 
     pub(super) fn remove_notes(&mut self, trash: &str, id: u64) {
-        let path = format!("{trash}/{}", note_name(id));
-        if let Some(note) = self.hidden_record(&path) {
-            self.set_entry(Path::of_stored(&path), None);
-            self.set_entry(Path::of_stored(&queue_path(trash, &note)), None);
+        let path = note_path(trash, id);
+        if let Ok(place) = self.store.locate(Path::of_stored(&path))
+            && let Some(note) = place.record()
+        {
+            self.store.set(&place, None);
+            self.set_entry(Path::of_stored(&queue_path(trash, note)), None);
         }
     }
 

@@ -1,16 +1,20 @@
-//! The short way for the commonest `txn`: one that succeeds, and is about files of one partition.
+//! The short way for the commonest compound writes: a `txn` or a delete into a trash that succeeds, and is
+//! about files of one partition.
 //!
 //! It uses the rules of single writes, and needs no votes. In any doubt it changes nothing, and the
 //! [general way](super) finds the answer.
 
-use gridlog_machine::{Moment, Position};
+use gridlog_machine::{Actions, Growth, Moment, Position};
 
 use super::{Compound, Step};
-use crate::api::{Answer, Op, StepAnswer};
+use crate::api::{Answer, Op, StepAnswer, partition_of, volume_of};
 use crate::change::Aftermath;
-use crate::namespace::Namespace;
+use crate::hidden::trash_of;
 use crate::namespace::entry::{answer, check_entry, growth};
 use crate::namespace::rename::Rename;
+use crate::namespace::trash::{NOTES, entry_path};
+use crate::namespace::{Namespace, format_4};
+use crate::path::Path;
 use crate::store::{DirectoryId, Place, Record, Usage};
 
 #[allow(clippy::large_enum_variant, reason = "it lives only while one command runs")]
@@ -50,6 +54,34 @@ impl Namespace {
         }
         self.last_write.had_steps(at, aftermaths);
         Some(Answer::Txn(Ok(answers)))
+    }
+
+    /// `op` must be a delete, in a volume that keeps a trash.
+    pub(in crate::namespace) fn trash_plain_file(
+        &mut self,
+        at: Moment,
+        op: Op<'_>,
+        path: Path<'_>,
+    ) -> Option<Answer> {
+        let is_usual = !format_4::governs(at)
+            && at.growth == Growth::Allowed
+            && op.width() <= at.width
+            && partition_of(path.as_str()) == self.partition;
+        let from = is_usual.then(|| self.locate(path).ok().filter(is_plain)).flatten()?;
+        let file = from.record().filter(|it| it.grant.is_none() && it.is_sound())?;
+        self.decide(at, op, &from).ok()?;
+        let trash = &trash_of(volume_of(path.as_str()));
+        let filed = entry_path(trash, file.id);
+        let to = self.locate(Path::of_stored(&filed)).ok().filter(|it| it.occupant.is_none())?;
+        self.hidden_record(trash).filter(|it| !it.is_placeholder())?;
+        self.check_room(at, to.parent, DirectoryId::ROOT, file.weight() + NOTES).ok()?;
+
+        self.last_write.had_steps(at, [Aftermath::of(at.log_ms, Some(file.id), None)]);
+        self.store.rename(&from, &to, DirectoryId::ROOT);
+        self.remove_notes(trash, file.id);
+        self.add_notes(at, trash, file.id, path);
+        self.expire_a_few(at, trash, file.id, &mut Actions::default());
+        Some(Answer::Done)
     }
 
     /// `place` is that of the step's path, or of a rename's target.
