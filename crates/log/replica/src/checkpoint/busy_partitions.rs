@@ -40,6 +40,24 @@ impl BusyPartitions {
         self.unsaved.remove(&partition);
     }
 
+    /// The size of all the commands that have been counted so far.
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    /// A checkpoint has ended, which began at that [`total_bytes`](Self::total_bytes). It has saved the
+    /// partitions that share a file too.
+    pub fn on_checkpointed(&mut self, total_bytes: u64) {
+        self.unsaved.retain(|_, it| it.total_before >= total_bytes);
+    }
+
+    /// What the busiest of so many `threads` would have to replay.
+    pub fn replay_bytes(&self, threads: usize) -> u64 {
+        let sizes = self.unsaved.values().map(|it| it.bytes);
+        let share = sizes.clone().sum::<u64>() / threads as u64;
+        sizes.fold(share, u64::max)
+    }
+
     /// The busiest partition that has over `least_bytes` to replay, and more than a fair share for one of
     /// so many `threads`. Its count begins again.
     pub fn take_due(
@@ -140,6 +158,19 @@ mod tests {
         for lead in [5, 10, 15, 20, 25, 30] {
             shuttle::check_random(move || import_outruns_a_save(lead), 1);
         }
+    }
+
+    #[test]
+    fn a_replay_counts_only_what_no_snapshot_has() {
+        let mut busy = BusyPartitions::default();
+        busy.count(&[(PartitionId(0), 900), (PartitionId(1), 200), (PartitionId(2), 100)]);
+        assert_eq!([1, 4].map(|threads| busy.replay_bytes(threads)), [1200, 900]);
+        let began = busy.total_bytes();
+        busy.on_saved(PartitionId(0));
+        busy.count(&[(PartitionId(0), 50)]);
+        assert_eq!(busy.replay_bytes(1), 350);
+        busy.on_checkpointed(began);
+        assert_eq!(busy.replay_bytes(1), 50);
     }
 
     fn due_among(run_bytes: &[u64], snapshot_bytes: u64) -> Option<PartitionId> {

@@ -47,6 +47,8 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     /// No checkpoint step has run since the last load.
     is_fresh: bool,
     busy: BusyPartitions,
+    /// What `busy` had counted when the last checkpoint began.
+    counted_at_start: u64,
     /// The last step saved a busy partition, so the next is the checkpoint's.
     has_saved_busy: bool,
     incoming: Option<(Ticket, Incoming<F>)>,
@@ -86,6 +88,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             earlier_replay_bytes: 0,
             is_fresh: false,
             busy: BusyPartitions::default(),
+            counted_at_start: 0,
             has_saved_busy: false,
             incoming: None,
             preloader: Preloader::new(),
@@ -312,11 +315,10 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let Some(mut checkpoint) = self.take_due_checkpoint()? else {
             return self.scrub().map(|()| Step::Idle);
         };
-        let haste =
-            match self.journal_writer.is_overdue(self.earlier_replay_bytes + self.replay_bytes) {
-                true => Haste::Utmost,
-                false => checkpoint.haste(&self.journal_writer)?,
-            };
+        let haste = match self.is_overdue() {
+            true => Haste::Utmost,
+            false => checkpoint.haste(&self.journal_writer, self.can_wait()?)?,
+        };
         let stride = if haste == Haste::Utmost { Stride::LONG } else { Stride::SHORT };
         self.journal_writer.files.set_stride(stride);
         let pace: Pace = &mut |bytes| {
@@ -326,7 +328,10 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         };
         checkpoint.next_partition().into_iter().for_each(|it| self.busy.on_saved(it));
         match checkpoint.step(&self.lanes, &self.journal_writer, pace) {
-            Ok(()) if checkpoint.is_done() => self.outdated.clear(),
+            Ok(()) if checkpoint.is_done() => {
+                self.outdated.clear();
+                self.busy.on_checkpointed(self.counted_at_start);
+            }
             Ok(()) => self.checkpoint = Some(checkpoint),
             Err(_) if self.lanes.alteration().is_some() => return Ok(Step::Idle),
             // The next step plans afresh, since a partition may shrink or leave meanwhile, and
@@ -339,6 +344,25 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             Err(error) => return Err(error),
         }
         Ok(Step::Wrote)
+    }
+
+    /// See [`JournalWriter::replay_in_floors`]. Unlike the rule for when a checkpoint is due, it allows for
+    /// all the cores, and for the snapshots that a checkpoint has written so far.
+    fn replay_in_floors(&self) -> u64 {
+        let threads = self.lanes.load_threads().max(self.journal_writer.tuning.load_cores);
+        self.journal_writer.replay_in_floors(self.busy.replay_bytes(threads))
+    }
+
+    /// Whether a restart would be quick even without this checkpoint. Under a heavy load, a small shard's
+    /// checkpoints would otherwise write more than its votes do, and the votes would wait behind them.
+    fn can_wait(&self) -> io::Result<bool> {
+        let reshuffled_at = self.lanes.lock(0).global().reshuffled_at();
+        Ok(self.replay_in_floors() == 0 && self.journal_writer.can_wait(reshuffled_at)?)
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.journal_writer.is_overdue(self.earlier_replay_bytes + self.replay_bytes)
+            && self.replay_in_floors() >= 2
     }
 
     /// Estimates how many bytes of the commands run since the last call the busiest thread of a
@@ -361,15 +385,19 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         if writer.are_snapshots_held() || writer.durable_unless_damaged().is_none() {
             return Ok(false);
         }
-        let least_bytes = writer.tuning.busy_partition_bytes;
+        // A checkpoint that is under way will soon reach the partition, and shares its pace with this.
+        let least_bytes = match self.checkpoint.is_some() && self.can_wait()? {
+            true => writer.tuning.busy_partition_bytes.max(writer.tuning.journal_floor_bytes / 2),
+            false => writer.tuning.busy_partition_bytes,
+        };
+        let is_overdue = self.is_overdue();
         let file_bytes = |it| writer.files.get(FileId::Snapshot(it)).map_or(0, |file| file.bytes);
         let Some(partition) = self.busy.take_due(least_bytes, lanes.load_threads(), file_bytes)
         else {
             return Ok(false);
         };
         let is_pressed = writer.has_lapsed()
-            || writer.is_overdue(self.earlier_replay_bytes + self.replay_bytes)
-                && self.checkpoint.is_some()
+            || is_overdue && self.checkpoint.is_some()
             || writer.room_bytes()? < 2 * room_to_grow(writer.journal_bytes());
         let plan = (!is_pressed).then(|| Checkpoint::of_partition(lanes, writer, partition));
         let Some(mut plan) = plan.flatten() else { return Ok(false) };
@@ -410,6 +438,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let (lanes, journal_writer) = (&*self.lanes, &*self.journal_writer);
         let survey = lanes.survey(journal_writer.manifest_slot())?;
         self.earlier_replay_bytes = std::mem::take(&mut self.replay_bytes);
+        self.counted_at_start = self.busy.total_bytes();
         if !journal_writer.spoiled.load(Relaxed) {
             return Some(Checkpoint::plan(lanes, journal_writer, survey, self.outdated.clone()));
         }

@@ -151,7 +151,12 @@ impl Checkpoint {
         self.is_repair
     }
 
-    pub fn haste<F: Fs>(&self, journal_writer: &JournalWriter<F>) -> io::Result<Haste> {
+    /// If it `can_wait`, it need not outpace the journal.
+    pub fn haste<F: Fs>(
+        &self,
+        journal_writer: &JournalWriter<F>,
+        can_wait: bool,
+    ) -> io::Result<Haste> {
         // Changing a page that has not been written yet copies it. So the longer a partition takes
         // to write, the closer it comes to taking twice its memory.
         let next = self.files.front().map_or(0, |&(_, bytes)| bytes);
@@ -161,6 +166,9 @@ impl Checkpoint {
         // The log also cannot be trimmed until partitions that migrated here have been saved.
         if could_pass_limit || journal_writer.manifest_slot() < self.global.gained_at() {
             return Ok(Haste::Utmost);
+        }
+        if can_wait && !self.is_late && !self.is_repair {
+            return Ok(Haste::Leading(0));
         }
         // Aim to finish when the next checkpoint is about half due, and before the disk fills.
         let in_time = 2 * journal_writer.snapshot_bytes() / self.journal_bytes.max(1);
