@@ -24,7 +24,7 @@ use super::preload::Preloader;
 use super::scrubber::Scrubber;
 use crate::Setup;
 use crate::job::{Damage, Event, Job, Unstored};
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, MOST_REPLAY_LANES};
 use crate::migration::release_memory::Release;
 use crate::migration::{Report, Task};
 
@@ -349,7 +349,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
     /// See [`JournalWriter::replay_in_floors`]. Unlike the rule for when a checkpoint is due, it allows for
     /// all the cores, and for the snapshots that a checkpoint has written so far.
     fn replay_in_floors(&self) -> u64 {
-        let threads = self.lanes.load_threads().max(self.journal_writer.tuning.load_cores);
+        let cores = self.journal_writer.tuning.load_cores.min(MOST_REPLAY_LANES);
+        let threads = self.lanes.load_threads().max(cores);
         self.journal_writer.replay_in_floors(self.busy.replay_bytes(threads))
     }
 
