@@ -606,6 +606,17 @@ impl Pool {
         self.peers[self.turn % self.peers.len()].id
     }
 
+    /// The proxy for new work, from among the `active`. A node that [beats](crate::Beat) shares a process with
+    /// the one in its zone, which saves a hop. It makes no idle proxy active, since each one's stall holds up the log.
+    pub fn pick_proxy(&mut self, active: &[NodeId], cx: &Context) -> NodeId {
+        let is_usable =
+            |it: &NodeId| cx.beat.is_on() && active.contains(it) && self.keeps_up(*it, cx);
+        match self.in_own_zone.iter().copied().find(is_usable) {
+            Some(own) => self.pick_preferring(&[own], cx),
+            None => self.pick_preferring(active, cx),
+        }
+    }
+
     /// As [`pick`](Self::pick), but only from the `preferred` for as long as any of them keeps up.
     pub fn pick_preferring(&mut self, preferred: &[NodeId], cx: &Context) -> NodeId {
         self.touch(cx);

@@ -69,7 +69,7 @@ impl Links {
 
     /// The proxy for new votes.
     pub fn pick_proxy(&mut self, cx: &Context) -> NodeId {
-        self.proxies.pick_preferring(&self.active, cx)
+        self.proxies.pick_proxy(&self.active, cx)
     }
 
     /// How long the quickest proxy takes to have a value chosen, with a sync of the acceptors' disks.
