@@ -4,7 +4,8 @@
 //! either replica's answer is linearizable, and the client takes whichever comes first.
 //!
 //! A replica confirms each batch along with its answers. A batch is copied once it has waited half as
-//! long again as the median of its shard. Copies have a budget, so that they cannot deepen an overload.
+//! long again as the median of its shard. On a beat it waits twice that, since rounds are uneven and the
+//! lanes are busy. Copies have a budget, so that they cannot deepen an overload.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -40,7 +41,7 @@ struct Unconfirmed {
     batches: VecDeque<Sent>,
     /// Of the time from sending a batch to its confirmation.
     median: Duration,
-    /// Where a copy needs a link of its own, it is sent only for a longer delay.
+    /// Where a copy needs a link of its own, or on a beat, it is sent only for a longer delay.
     least_delay: Duration,
     /// In batches.
     budget: RetryBudget,
@@ -73,8 +74,8 @@ impl Hedges {
         let ticket = cx.ticket();
         send(replica, watermark, queries.clone(), Hedging::Original(ticket), cx);
         let waiting = self.shards.entry(shard).or_insert_with(|| Unconfirmed::new(cx));
-        waiting.least_delay =
-            self.timeout.get(timeouts::early_hedge(cx)) * shards.have_homes.into();
+        let for_link = self.timeout.get(timeouts::early_hedge(cx)) * shards.have_homes.into();
+        waiting.least_delay = for_link.max(waiting.median * 3 * cx.beat.is_on().into());
         waiting.budget.on_first_attempt(1);
         waiting.batches.push_back(Sent { ticket, replica, at: cx.now, watermark, queries });
         self.next_check = self.next_check.min(cx.now + waiting.delay());

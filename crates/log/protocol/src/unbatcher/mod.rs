@@ -65,8 +65,9 @@ pub(crate) fn on_replies(
         }
         let responses = bytes.split_to(length as usize);
         match duplicates {
-            Some(duplicates) => duplicates.pass_on(conn, responses, cx),
-            None => cx.effects.push(Effect::Answer(conn, responses)),
+            // On a beat a second result seldom costs a packet, and looking for one costs every result.
+            Some(duplicates) if !cx.beat.is_on() => duplicates.pass_on(conn, responses, cx),
+            _ => cx.effects.push(Effect::Answer(conn, responses)),
         }
     }
 }
