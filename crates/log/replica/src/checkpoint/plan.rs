@@ -26,6 +26,8 @@ const MOST_LEAD: u64 = 6;
 pub(crate) enum Haste {
     /// At least this many times as fast as the journal grows.
     Leading(u64),
+    /// At the usual rate, or under a heavy load more slowly while the disk is slow.
+    Yielding,
     Utmost,
 }
 
@@ -168,7 +170,7 @@ impl Checkpoint {
             return Ok(Haste::Utmost);
         }
         if can_wait && !self.is_late && !self.is_repair {
-            return Ok(Haste::Leading(0));
+            return Ok(Haste::Yielding);
         }
         // Aim to finish when the next checkpoint is about half due, and before the disk fills.
         let in_time = 2 * journal_writer.snapshot_bytes() / self.journal_bytes.max(1);

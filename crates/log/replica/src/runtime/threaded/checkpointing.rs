@@ -21,6 +21,9 @@ const CHECKPOINTER_INTERVAL: Duration = Duration::from_millis(250);
 const FULL_DISK_RETRY: Duration = Duration::from_secs(2);
 /// The most jobs that are done before a checkpoint step that is due.
 const JOBS_BETWEEN_STEPS: usize = 64;
+/// A checkpoint that yields works for one part of the time in this many, but is at most so many times
+/// slower than usual.
+const YIELD: u32 = 6;
 
 impl<S: StateMachine, F: Fs> Crew<S, F> {
     /// Alternates between jobs and checkpointing, so that neither can starve the other. The next
@@ -84,13 +87,19 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
         if self.board.stopping.load(Relaxed) {
             return Err(io::Error::other("the replica is stopping"));
         }
-        if let Haste::Leading(lead) = haste
+        let usual = self.journal_writer.tuning.checkpoint_bytes_per_second;
+        let journal = self.board.journal_bytes_per_second.load(Relaxed);
+        let at = |rate: u64| Duration::from_secs_f64(bytes as f64 / rate as f64);
+        let share = match haste {
+            Haste::Leading(lead) => Some(at(usual.max(journal * lead))),
+            Haste::Yielding if journal < usual => Some(at(usual)),
+            Haste::Yielding => Some((since.elapsed() * YIELD).clamp(at(usual), at(usual) * YIELD)),
+            Haste::Utmost => None,
+        };
+        if let Some(share) = share
             && !self.board.is_move_waiting.load(Relaxed)
             && !self.journal_writer.copy_guard.is_tripped()
         {
-            let leading = self.board.journal_bytes_per_second.load(Relaxed) * lead;
-            let rate = self.journal_writer.tuning.checkpoint_bytes_per_second.max(leading) as f64;
-            let share = Duration::from_secs_f64(bytes as f64 / rate);
             thread::sleep(share.saturating_sub(since.elapsed()));
         }
         *since = Instant::now();
