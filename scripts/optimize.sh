@@ -42,7 +42,10 @@ rm -rf target/optimized/counts
 rate=$(($(nproc) * 6000))
 start_cluster --shards 2 --replicas 2 --lanes 2 --tls
 train larchmont $rate
-train one-volume $rate
+stop_cluster
+# The volume is spread as it is loaded, so that renames cross partitions.
+start_cluster --servers 3 --lanes 3 --tls
+train one-volume $((rate * 2))
 stop_cluster
 start_cluster --replicas 2 --lanes 2 --unbatchers 0 --sidecars 2 --tls
 train frontends $((rate / 4)) --connections $((rate / 4 / 130))
