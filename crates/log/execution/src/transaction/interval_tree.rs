@@ -9,6 +9,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use gridlog_machine::cache::fetch_line;
 use gridlog_machine::{KeyRange, alteration};
 use gridlog_protocol::Position;
 
@@ -65,6 +66,12 @@ impl Interval {
         };
         let interval = Interval { keys, start_len, end_offset, checksum: 0 };
         Interval { checksum: interval.sum(), ..interval }
+    }
+
+    /// The count of references lies just before the keys.
+    #[inline]
+    pub fn prefetch_for_drop(&self) {
+        fetch_line(self.keys.as_ptr().wrapping_sub(size_of::<[usize; 2]>()));
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use gridlog_machine::cache::{fetch_line, fetch_span};
 use gridlog_machine::checked::{Checked, checksum};
 use gridlog_machine::{MAX_LATER_VOTES, Participants, Transaction};
 use gridlog_protocol::log_format::{QUEUED_COMMAND_BYTES, QUEUED_PARTICIPANT_BYTES};
@@ -18,6 +19,8 @@ use crate::summing::word_sum;
 
 /// A batcher's charge for a participant covers a vote of this size.
 const PREPAID_VOTE_BYTES: usize = 1 << 10;
+/// Only this much of a long command is prefetched.
+const MOST_FETCHED_BYTES: usize = 512;
 
 /// An undecided transaction, or a write for one partition that had to wait for a lock.
 ///
@@ -169,6 +172,28 @@ impl Queued {
 
     pub fn has_all_first_votes(&self) -> bool {
         !self.votes.if_complete().0.is_empty()
+    }
+
+    /// A guess, which reads nothing but the command's own fields, at whether so many more votes end it.
+    #[inline]
+    pub fn may_end_within(&self, votes: usize) -> bool {
+        self.participants.len() <= votes + usize::from(self.votes.has_any())
+    }
+
+    #[inline]
+    pub fn prefetch_votes(&self) {
+        self.votes.prefetch();
+        if let Stage::Cast { vote, .. } = &self.stage {
+            fetch_line(vote.as_ptr());
+        }
+    }
+
+    /// The count of references lies just before it.
+    #[inline]
+    pub fn prefetch_command(&self) {
+        let counts = size_of::<[usize; 2]>();
+        let start = self.command.as_ptr().wrapping_sub(counts);
+        fetch_span(start, counts + self.command.len().min(MOST_FETCHED_BYTES));
     }
 
     pub fn vote_bytes(&self) -> usize {

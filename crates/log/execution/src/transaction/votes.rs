@@ -8,7 +8,8 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+use gridlog_machine::cache::fetch_span;
 use gridlog_machine::checked::checksum;
 use gridlog_machine::{MAX_LATER_VOTES, Transaction, Vote, alteration};
 use gridlog_protocol::wire::addressed::FirstVote;
@@ -20,6 +21,9 @@ use smallvec::{SmallVec, smallvec};
 const NOT_LOGGED: Position = Position(0);
 /// The votes of this many participants are neither combined in the log nor summarized.
 pub(super) const FEW_PARTICIPANTS: usize = 2;
+/// Votes of up to the first size share chunks of the second. A command that waits counts for about as much.
+const MOST_SMALL_VOTE_BYTES: usize = 64;
+const CHUNK_BYTES: usize = 512;
 
 /// One participant's view of the votes. It takes no memory until the first is logged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,7 +33,7 @@ pub(super) struct Votes(Option<Arc<List>>);
 /// [`NOT_LOGGED`]. `bytes` is the size of all in `votes`, with the parts that only others were given.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct List {
-    votes: Vec<Vote>,
+    votes: SmallVec<[Vote; FEW_PARTICIPANTS]>,
     missing: usize,
     bytes: usize,
     #[serde(with = "serde_bytes")]
@@ -52,10 +56,30 @@ pub(crate) struct LoggedVotes {
     step: RefCell<Option<(Votes, Votes)>>,
 }
 
+thread_local! {
+    /// What is left of the chunk that takes the next small vote.
+    static CHUNK: RefCell<BytesMut> = RefCell::default();
+}
+
+/// Copies a vote. Small ones share a chunk, where each would take two allocations once it is cloned.
+/// A vote is kept only until its transaction ends, so few chunks are ever in use.
+pub(super) fn copy_of(vote: &[u8]) -> Bytes {
+    if vote.len() > MOST_SMALL_VOTE_BYTES {
+        return Bytes::copy_from_slice(vote);
+    }
+    CHUNK.with_borrow_mut(|chunk| {
+        if chunk.capacity() < vote.len() {
+            *chunk = BytesMut::with_capacity(CHUNK_BYTES);
+        }
+        chunk.extend_from_slice(vote);
+        chunk.split().freeze()
+    })
+}
+
 /// These copy the votes, since a slice of the batch would keep all of it in memory.
 impl LoggedVotes {
     pub fn one(voter: u16, turn: u8, vote: &[u8]) -> LoggedVotes {
-        let votes = smallvec![(voter, Bytes::copy_from_slice(vote))];
+        let votes = smallvec![(voter, copy_of(vote))];
         LoggedVotes { turn, votes, withheld_bytes: 0, step: RefCell::default() }
     }
 
@@ -106,6 +130,19 @@ impl Votes {
         }
         *step = Some((before, self.clone()));
         has_news
+    }
+
+    #[inline]
+    pub fn has_any(&self) -> bool {
+        self.0.is_some()
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Some(list) = &self.0 {
+            let counts = size_of::<[usize; 2]>();
+            fetch_span(Arc::as_ptr(list).wrapping_byte_sub(counts), counts + size_of::<List>());
+        }
     }
 
     fn is(&self, other: &Votes) -> bool {
