@@ -28,6 +28,11 @@ use crate::{LogFormat, NodeId, ShardId, codec};
 const MOST_GAIN: usize = 4;
 /// Zstandard takes several microseconds to begin, and gains little on fewer bytes.
 const LEAST_COMPRESSED_BYTES: usize = 512;
+/// Bytes that lose less than this fraction are not worth the time, which on some loads would set the rate.
+const LEAST_SAVED_DIVISOR: usize = 8;
+/// Whether long bytes are worth it is judged by so many stretches of this length.
+const SAMPLED_STRETCHES: usize = 4;
+const STRETCH_BYTES: usize = 512;
 /// The quickest level that also codes single bytes by their frequency.
 const LEVEL: i32 = 1;
 
@@ -64,12 +69,12 @@ struct Slice<'a> {
     commands: &'a [u8],
 }
 
-/// What a slot of this format is to hold in place of `batches`: one packed batch, if that is smaller.
+/// What a slot of this format is to hold in place of `batches`: one packed batch, if that saves enough.
 pub fn pack(batches: Vec<Batch>, format: LogFormat) -> Vec<Batch> {
     let bytes: usize = batches.iter().map(Batch::size_bytes).sum();
     let is_worth_trying = format >= LogFormat::V6 && bytes >= LEAST_COMPRESSED_BYTES;
     match is_worth_trying.then(|| packed(&batches)).flatten() {
-        Some(packed) if packed.wire_bytes() < bytes => vec![packed],
+        Some(packed) if saves_enough(bytes, packed.wire_bytes()) => vec![packed],
         _ => batches,
     }
 }
@@ -99,13 +104,31 @@ fn packed(batches: &[Batch]) -> Option<Batch> {
 
 /// Returns an encoded [`Piece`].
 fn compress(bytes: &[u8]) -> Vec<u8> {
-    let frame = (bytes.len() >= LEAST_COMPRESSED_BYTES)
-        .then(|| COMPRESSOR.with_borrow_mut(|it| it.compress(bytes).ok()))
-        .flatten();
-    let stored = frame.as_deref().filter(|it| it.len() < bytes.len()).unwrap_or(bytes);
+    let frame = seems_compressible(bytes).then(|| frame_of(bytes)).flatten();
+    let stored = frame.as_deref().unwrap_or(bytes);
     let mut piece = codec::encode(&Piece { unpacked_bytes: bytes.len(), stored });
     piece.resize(piece.len().max(bytes.len().div_ceil(MOST_GAIN)), 0);
     piece
+}
+
+fn seems_compressible(bytes: &[u8]) -> bool {
+    let step = bytes.len() / SAMPLED_STRETCHES;
+    if step < 4 * STRETCH_BYTES {
+        return bytes.len() >= LEAST_COMPRESSED_BYTES;
+    }
+    let stretches: [_; SAMPLED_STRETCHES] =
+        std::array::from_fn(|it| &bytes[it * step..][..STRETCH_BYTES]);
+    frame_of(&stretches.concat()).is_some()
+}
+
+/// `None` unless it saves enough, and so is shorter than `bytes`.
+fn frame_of(bytes: &[u8]) -> Option<Vec<u8>> {
+    let frame = COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)).ok()?;
+    saves_enough(bytes.len(), frame.len()).then_some(frame)
+}
+
+fn saves_enough(before: usize, after: usize) -> bool {
+    after < before - before / LEAST_SAVED_DIVISOR
 }
 
 impl<'a> Piece<'a> {
@@ -233,6 +256,16 @@ mod tests {
         assert!(!is_packed(of(vec![7; 1000], u32::MAX), LogFormat::V6));
         let noise = SmallRng::seed_from_u64(1).random_iter().take(1000).collect();
         assert!(!is_packed(of(noise, 1)[..1].to_vec(), LogFormat::V6));
+    }
+
+    #[test]
+    fn long_bytes_are_compressed_only_if_a_sample_gains() {
+        let rng = &mut SmallRng::seed_from_u64(3);
+        for (symbols, gains) in [(32, true), (64, true), (200, false), (256, false)] {
+            let bytes = Vec::from_iter((0..50_000).map(|_| rng.random_range(0..symbols) as u8));
+            assert_eq!(seems_compressible(&bytes), gains, "{symbols}");
+            assert_eq!(compress(&bytes).len() < bytes.len(), gains, "{symbols}");
+        }
     }
 
     #[test]
