@@ -21,6 +21,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Log time](log-time.md), and three ways in which a lease could have been shortened
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
 - [Three large servers](servers.md): several members in one process, the beat, pinning, and what slow requests wait for
+- [Commits that find nothing in the cache](cold-commits.md), and why a rename still takes two trips
 - [Fewer bytes in the log](fewer-bytes-in-the-log.md): what a write logs, and compressing each slot
 - [The figures after the first speed work](figures-after-the-first-speed-work.md)
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures

@@ -59,3 +59,14 @@ Other limits count the bytes of a file, so a piece is padded to a quarter of wha
 ## The result
 
 The same cluster, at a lower rate, stored 140 bytes a write for records of 311. That stretch included the end of the load, whose batches are long and have no repeats.
+
+On 32 quiet cores, three servers at 1.7 million operations a second wrote 392 MB/s to their disk where they had written 640, with slower checkpoints too. Their CPU was about the same.
+
+**It cost the key-value load dearly at first.** Its writes are 40 bytes with random values, of which Zstandard saved 7%. At 4 million a second that took a proxy leader's thread from 68 to 85% busy.
+So a long piece is now judged by a sample of 2 KiB, and left alone unless that loses an eighth. Such samples kept 92 to 97% of that load's bytes, and 28 to 70% of the mix's.
+
+An independent review found that the log's digest covered the packed bytes. A replica that failed to unpack a slot would then have skipped its writes with an equal digest. The digest now covers what was unpacked.
+
+## What stands in the way
+
+The limit is the names' own entropy, and at full size fewer directories repeat than here. That run will show how much. Compressing takes about 1 µs a write, on the thread that a large server's leader and acceptor share.
