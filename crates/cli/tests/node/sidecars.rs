@@ -4,8 +4,11 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::Instant;
 
+use futures_util::future::join_all;
 use gridlog_client::tls::{Tls, TlsFiles};
-use gridlog_client::{Cluster, Error, Failure, NamespacePipeline, Options, Pipeline, admin};
+use gridlog_client::{
+    Cluster, Error, Failure, Namespace, NamespacePipeline, Options, Pipeline, admin,
+};
 use gridlog_cluster::Layout;
 use gridlog_metadata::api::{Op, partition_of};
 use gridlog_protocol::{NodeId, codec};
@@ -133,6 +136,51 @@ async fn requests_and_answers_larger_than_the_local_socket_get_through() {
     while answered < 8000 {
         pipeline.drive(|_, outcome| answered += outcome.map(|_| 1).unwrap()).await;
     }
+}
+
+/// Each frontend makes files and reads them back. A write that ran twice would find its name taken.
+async fn work(frontends: &[Namespace], round: u32) {
+    let one = async |(number, frontend): (u64, &Namespace)| {
+        for step in 0..10 {
+            // Every fifth is too long for a mailbox of requests, once a few are on their way together.
+            let tail = if step % 5 == 0 { "n".repeat(230) } else { String::new() };
+            let paths = [0, 1, 2, 3].map(|it| format!("/acme/{round}-{number}-{step}-{it}{tail}"));
+            let ids = join_all(paths.iter().map(|path| frontend.create(path, number))).await;
+            for (path, id) in paths.iter().zip(ids) {
+                let seen = frontend.stat(path).await.unwrap();
+                assert_eq!((seen.id, seen.size), (id.unwrap(), number));
+            }
+        }
+    };
+    join_all((0..).zip(frontends).map(one)).await;
+}
+
+#[tokio::test]
+async fn a_crowd_gets_the_right_answers_through_shared_memory_while_its_sidecar_freezes_and_dies() {
+    let (servers, cores, sidecars) = (Some(3), Some(1), Some(1));
+    let mut site =
+        Site::serving(&Layout { servers, cores, sidecars, tls: true, ..Layout::default() }).await;
+    let membership = site.nodes.membership();
+    let address = membership.nodes[&membership.id_of(SIDECAR).unwrap()].address.clone();
+    eventually(|| local::is_listening(&address));
+    site.run("mkdir /acme");
+    let cluster = site.cluster();
+    let frontends: Vec<_> = (0..150).map(|_| namespace(&cluster)).collect();
+    work(&frontends, 0).await;
+    let maps = std::fs::read_to_string(format!("/proc/{}/maps", site.nodes.pid(SIDECAR).unwrap()));
+    assert!(maps.unwrap().contains("gridlog-mailboxes"));
+
+    let after_some_work = async || _ = frontends[0].stat("/acme").await.unwrap();
+    tokio::join!(work(&frontends, 1), async {
+        after_some_work().await;
+        site.nodes.pause(SIDECAR);
+    });
+    site.nodes.resume(SIDECAR);
+    work(&frontends, 2).await;
+    tokio::join!(work(&frontends, 3), async {
+        after_some_work().await;
+        site.nodes.kill(SIDECAR);
+    });
 }
 
 fn connect(address: &str) -> UnixStream {
