@@ -26,6 +26,8 @@ const MOST_LEAD: u64 = 6;
 pub(crate) enum Haste {
     /// At least this many times as fast as the journal grows.
     Leading(u64),
+    /// At the usual rate, or under a heavy load more slowly while the disk is slow.
+    Yielding,
     Utmost,
 }
 
@@ -151,7 +153,12 @@ impl Checkpoint {
         self.is_repair
     }
 
-    pub fn haste<F: Fs>(&self, journal_writer: &JournalWriter<F>) -> io::Result<Haste> {
+    /// If it `can_wait`, it need not outpace the journal.
+    pub fn haste<F: Fs>(
+        &self,
+        journal_writer: &JournalWriter<F>,
+        can_wait: bool,
+    ) -> io::Result<Haste> {
         // Changing a page that has not been written yet copies it. So the longer a partition takes
         // to write, the closer it comes to taking twice its memory.
         let next = self.files.front().map_or(0, |&(_, bytes)| bytes);
@@ -162,6 +169,9 @@ impl Checkpoint {
         if could_pass_limit || journal_writer.manifest_slot() < self.global.gained_at() {
             return Ok(Haste::Utmost);
         }
+        if can_wait && !self.is_late && !self.is_repair {
+            return Ok(Haste::Yielding);
+        }
         // Aim to finish when the next checkpoint is about half due, and before the disk fills.
         let in_time = 2 * journal_writer.snapshot_bytes() / self.journal_bytes.max(1);
         let in_time = if self.is_late { MOST_LEAD } else { in_time };
@@ -171,9 +181,10 @@ impl Checkpoint {
         // take only half of the room.
         let in_half = (self.state_bytes * 7 / 2).div_ceil(room + journal_writer.journal_bytes());
         // The journal lapses once what is left is less than its room to grow, so each byte of it takes three.
-        // The files have about two thirds of the bytes that their contents have in memory.
+        // The files have about two thirds of the bytes that their contents have in memory. It aims to use half of
+        // what is spare, since the pace is set only once for each file, and the load may rise meanwhile.
         let spare = room.saturating_sub(room_to_grow(journal_writer.journal_bytes())).max(1);
-        let in_room = in_half.max((remaining * 2).div_ceil(spare));
+        let in_room = in_half.max((remaining * 4).div_ceil(spare));
         Ok(match in_time.clamp(LEAST_LEAD, MOST_LEAD).max(in_room) {
             lead if lead > MOST_LEAD => Haste::Utmost,
             lead => Haste::Leading(lead),
