@@ -82,7 +82,7 @@ the client's read buffer, rustls's two buffers, the pipeline's buffer, and a fra
 
 ## What stands in the way
 
-- **The tail gives out first,** with 30% of the machine idle. Reads and writes have the same p99, so requests wait in the generator or a sidecar, and not for the log. The layout with the most threads did best.
+- **The tail gives out first,** with 30% of the machine idle. Reads and writes have nearly the same p99, and the layout with the most threads did best.
   We guess that two threads which are each 75% busy share a core for tens of milliseconds, but have not traced it.
 - **A read's median is 6 to 8 ms.** By the code it is a sum of beats and pauses: the generator's turn twice, the sidecar's round three times, its pause of 2 ms between batches of reads, the watermark, the slot and a round of the lanes.
 - **Both ends are at three times the limit.** Their profiles are flat, and mostly misses on each connection's state, which has left the cache in the 8 ms between two requests.
