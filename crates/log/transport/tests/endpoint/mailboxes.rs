@@ -260,6 +260,20 @@ fn a_client_whose_page_is_all_noise_is_cut_off_and_harms_nobody_else() {
     assert_eq!(node.heard.closed.len(), 20);
 }
 
+/// A sidecar reads all its clients into one buffer, so the rest of that holds other clients' requests.
+#[test]
+fn a_false_length_yields_nothing_that_was_in_the_readers_buffer() {
+    let (near, far) = UnixStream::pair().unwrap();
+    let (offer, mut offered, mut sidecar) = (Offer::new(0).unwrap(), Vec::new(), Bypass::default());
+    offer.send(&near, b"reply").unwrap();
+    mailbox::receive_with_offer(&far, &mut [0; 8], &mut offered).unwrap();
+    File::from(offered.remove(0)).write_all_at(&[0xff; 8 << 10], 0).unwrap();
+    offer.conclude(&mut sidecar);
+    let mut buffer = vec![0; 64 << 10];
+    let count = sidecar.read(&mut buffer, |_| Err(ErrorKind::WouldBlock.into())).unwrap();
+    assert!(count > 0 && buffer[..count].iter().all(|&byte| byte == 0xff));
+}
+
 #[test]
 fn a_client_can_take_no_memory_from_under_its_sidecar_and_cannot_make_its_bell_block() {
     let mut node = sidecar(limits());
