@@ -7,11 +7,7 @@ use gridlog_machine::{LogFormat, PartitionId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Details, MAX_NUMBER, Op, Options};
-
-/// Marks a `collect_forget` whose sender reads [`Answer::Forgotten`](super::Answer::Forgotten). Format 5
-/// refuses any new field or operation, but ignores this limit. So a sender need not know the format.
-const READS_FORGOTTEN: u32 = 0xffff_ff06;
+use super::{Details, MAX_NUMBER, Op, Options, Rider};
 
 /// What a volume reports until a collector has forgotten it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -73,14 +69,14 @@ impl Options {
     #[inline]
     pub fn for_op(self, op: &Op<'_>) -> Options {
         match op {
-            Op::CollectForget { .. } => Options { most_carried_bytes: READS_FORGOTTEN, ..self },
+            Op::CollectForget { .. } => self.with_rider(Rider::ReadsForgotten),
             _ => self,
         }
     }
 
     /// Whether a `collect_forget` is to answer if it has forgotten its page.
     pub(crate) fn asks_if_forgotten(&self, format: LogFormat) -> bool {
-        format >= LogFormat::V6 && self.most_carried_bytes == READS_FORGOTTEN
+        format >= LogFormat::V6 && self.rider == Some(Rider::ReadsForgotten)
     }
 }
 

@@ -5,10 +5,7 @@
 use gridlog_machine::codec;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_NUMBER, MAX_PATH_BYTES, Op, Options};
-
-/// Marks a stand-in. Format 4 refuses any new field, but takes this limit for the default one.
-const STAND_IN_CARRIED_BYTES: u32 = 0xffff_ff05;
+use super::{MAX_NUMBER, MAX_PATH_BYTES, Op, Options, Rider};
 
 /// The leases below its path that a recursive delete may end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,10 +64,8 @@ impl EndedLeases<'_> {
 }
 
 impl Options {
-    /// Whether the command is a *stand-in*: the general form of a write that [needs format 5](Op::needs_format_5).
-    /// Clients of release 0.3 send one until they know the format. Format 4 ran it, and later ones redirect it.
     pub(crate) fn is_stand_in(&self) -> bool {
-        self.most_carried_bytes == STAND_IN_CARRIED_BYTES
+        self.rider == Some(Rider::StandIn)
     }
 }
 

@@ -5,7 +5,7 @@ use gridlog_machine::{Participants, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Entry, Error, FullEntry, Imported, MAX_CARRIED_BYTES, Op, Outcome, Quota, Scan,
+    Answer, Entry, Error, FullEntry, Imported, MAX_CARRIED_BYTES, Op, Outcome, Quota, Rider, Scan,
 };
 
 /// What may follow the operation in a command. A command without options has the defaults.
@@ -40,6 +40,9 @@ pub struct Options {
     /// [`Redirect::KeepsTrash`]. It is encoded after the other fields, if it is set.
     #[serde(skip)]
     pub may_trash: bool,
+    /// It is encoded in the place of `most_carried_bytes`.
+    #[serde(skip)]
+    pub rider: Option<Rider>,
 }
 
 /// Tells one call of a numbered import from its repeats. Each call drew one at random.
@@ -56,6 +59,7 @@ impl Default for Options {
             makes_room: false,
             is_atomic: false,
             may_trash: false,
+            rider: None,
         }
     }
 }
@@ -64,7 +68,7 @@ impl Options {
     /// Appends these to an encoded operation, unless they are the defaults.
     pub fn append_to(&self, command: &mut Vec<u8>) {
         if *self != Options::default() {
-            codec::append(self, command);
+            codec::append(&self.folding_rider(), command);
             if self.call.is_some() || self.on_behalf_of.is_some() || self.is_atomic {
                 codec::append(&(self.call, self.on_behalf_of), command);
             }
@@ -95,7 +99,7 @@ pub(crate) fn decode_options(op: &Op<'_>, rest: &[u8]) -> Result<Options, Malfor
 }
 
 fn decode_given_options(op: &Op<'_>, mut command: &[u8]) -> Result<Options, Malformed> {
-    let mut options: Options = codec::take(&mut command)?;
+    let mut options = codec::take::<Options>(&mut command)?.unfolding_rider();
     match op {
         Op::Import { .. } if !command.is_empty() => {
             (options.call, options.on_behalf_of) = codec::take(&mut command)?;
