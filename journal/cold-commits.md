@@ -42,7 +42,7 @@ A throwaway switched one change every 23 rounds within a run, and divided the wr
 | Change | The time of all writes | Verdict |
 | --- | --- | --- |
 | A vote prefetches its entry. If it is probably the last, it also prefetches all that the commit will touch | −6.0 and −6.4% | Kept |
-| Small votes share chunks of 512 bytes, where each took two allocations | −2.0% | Kept |
+| Small votes share chunks of 512 bytes, where each took two allocations | −2.0% | Kept, with chunks of 256, since an independent review found that each vote can keep a whole one. That size was not timed |
 | Groups of 32 records, and not 16 | +1% | Kept, since votes now take places in a group, and the store alone gains 4% from it |
 | Those three | −7.4%. The first two gave −6.6% in another run | |
 | A stack of freed blocks in front of mimalloc, during a lane's writes | −1.5 and −0.6% | Not worth its `unsafe`. Keeping the blocks between rounds gained no more |

@@ -21,9 +21,9 @@ use smallvec::{SmallVec, smallvec};
 const NOT_LOGGED: Position = Position(0);
 /// The votes of this many participants are neither combined in the log nor summarized.
 pub(super) const FEW_PARTICIPANTS: usize = 2;
-/// Votes of up to the first size share chunks of the second. A command that waits counts for about as much.
+/// Votes of up to the first size share chunks of the second. At worst, each keeps a whole chunk in memory.
 const MOST_SMALL_VOTE_BYTES: usize = 64;
-const CHUNK_BYTES: usize = 512;
+const CHUNK_BYTES: usize = 256;
 
 /// One participant's view of the votes. It takes no memory until the first is logged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
