@@ -11,6 +11,7 @@ mod change;
 mod hidden;
 mod labels;
 mod layout;
+mod lines;
 mod namespace;
 mod parity;
 mod path;
