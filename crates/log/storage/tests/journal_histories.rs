@@ -2,8 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use gridlog_protocol::wire::value::{Stamp, Value};
-use gridlog_protocol::{ClusterId, LogId, ShardId, Slot};
+use gridlog_protocol::wire::packed::pack;
+use gridlog_protocol::wire::value::{Batch, Body, Stamp, Value};
+use gridlog_protocol::{ClusterId, LogFormat, LogId, ShardId, Slot};
 use gridlog_storage::checkpoint::{Files, Journal, Owner, is_damage};
 use gridlog_storage::fs::PageFault;
 use gridlog_storage::{File, Fs, MemFs};
@@ -278,4 +279,19 @@ fn padding_counts_as_disk_space_but_not_as_slots() {
     };
     let (many_saves, one_save) = (sizes(1), sizes(60));
     assert!(many_saves.0 > one_save.0 && many_saves.1 == one_save.1);
+}
+
+#[test]
+fn what_packing_has_saved_is_counted_again_after_a_restart() {
+    let batch = Batch { broadcast: vec![7; 4000].into(), ..Batch::default() };
+    let body = Body::Batches(pack(vec![batch], LogFormat::V6));
+    let (fs, value) = (MemFs::new(), Value { stamp: Stamp::default(), body });
+    let owner_opens =
+        |fs: &MemFs| Journal::open(fs.clone(), OWNER, Slot(0), 1 << 20, |_, _| {}).unwrap();
+    let mut journal = owner_opens(&fs);
+    journal.append(LOG, &slots(1..=2)).unwrap();
+    assert_eq!(journal.packed_away_bytes(), 0);
+    journal.append(LOG, &[(Slot(3), value.clone()), (Slot(4), value)]).unwrap();
+    assert!(journal.slot_bytes() < 3000 && (5900..6100).contains(&journal.packed_away_bytes()));
+    assert_eq!(owner_opens(&fs).packed_away_bytes(), journal.packed_away_bytes());
 }

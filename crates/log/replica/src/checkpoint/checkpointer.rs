@@ -399,7 +399,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         };
         let is_pressed = writer.has_lapsed()
             || is_overdue && self.checkpoint.is_some()
-            || writer.room_bytes()? < 2 * room_to_grow(writer.journal_bytes());
+            || writer.room_bytes()? < 2 * room_to_grow(writer.unpacked_journal_bytes());
         let plan = (!is_pressed).then(|| Checkpoint::of_partition(lanes, writer, partition));
         let Some(mut plan) = plan.flatten() else { return Ok(false) };
         writer.files.set_stride(Stride::SHORT);

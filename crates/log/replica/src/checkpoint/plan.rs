@@ -183,7 +183,8 @@ impl Checkpoint {
         // The journal lapses once what is left is less than its room to grow, so each byte of it takes three.
         // The files have about two thirds of the bytes that their contents have in memory. It aims to use half of
         // what is spare, since the pace is set only once for each file, and the load may rise meanwhile.
-        let spare = room.saturating_sub(room_to_grow(journal_writer.journal_bytes())).max(1);
+        let spare =
+            room.saturating_sub(room_to_grow(journal_writer.unpacked_journal_bytes())).max(1);
         let in_room = in_half.max((remaining * 4).div_ceil(spare));
         Ok(match in_time.clamp(LEAST_LEAD, MOST_LEAD).max(in_room) {
             lead if lead > MOST_LEAD => Haste::Utmost,

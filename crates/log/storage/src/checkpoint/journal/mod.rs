@@ -130,6 +130,14 @@ impl<F: Fs> Journal<F> {
         self.segments.iter().filter(|it| it.last > self.manifest_slot).map(after).sum()
     }
 
+    /// How much more those slots would take if none were packed. The snapshots may grow by that too.
+    pub fn packed_away_bytes(&self) -> u64 {
+        let after = |it: &Segment| {
+            it.packed_away_bytes - it.landmark(self.manifest_slot.next()).packed_away_bytes
+        };
+        self.segments.iter().filter(|it| it.last > self.manifest_slot).map(after).sum()
+    }
+
     /// About how many bytes hold slots after `slot`, including any that the manifest covers.
     pub fn bytes_after(&self, slot: Slot) -> u64 {
         let after = |segment: &Segment| segment.bytes - segment.landmark(slot.next()).offset;
@@ -258,7 +266,9 @@ impl<F: Fs> Journal<F> {
             self.push(segment);
         }
         let segment = self.segments.back_mut().expect("it was open, or has just been added");
-        frames.iter().for_each(|frame| segment.extend(frame.clone(), self.segment_bytes));
+        for (frame, (_, value)) in frames.iter().zip(slots) {
+            segment.extend(value, frame.clone(), self.segment_bytes);
+        }
         (segment.bytes, self.open) = (bytes, Some(file));
         Ok(frames.len())
     }
@@ -432,8 +442,8 @@ impl<F: Fs> Journal<F> {
         let read = self.fs.open(&segment.name()).and_then(|file| {
             let mut records = segment.records(&file, segment.first(), segment.bytes);
             while records.slot <= most {
-                records.next()?;
-                segment.extend(records.frame(), self.segment_bytes);
+                let (_, value) = records.next()?;
+                segment.extend(&value, records.frame(), self.segment_bytes);
             }
             Ok(())
         });

@@ -175,7 +175,7 @@ impl<F: Fs> Journal<F> {
                 save.clear();
                 segment.last_loaded_save = Some((slot, records.frame().start));
             }
-            segment.extend(records.frame(), self.segment_bytes);
+            segment.extend(&value, records.frame(), self.segment_bytes);
             segment.bytes = records.offset.next_multiple_of(file.page_bytes());
             each(slot, &value);
             save.push((slot, value));

@@ -65,6 +65,8 @@ pub struct Segment {
     pub is_unread: bool,
     /// The size of the slots' frames alone, without padding.
     pub slot_bytes: u64,
+    /// How much more the slots would take if none were packed.
+    pub packed_away_bytes: u64,
     /// The end of the last slot's frame.
     frames_end: u64,
     /// A sparse index from slots to the offsets from which to read them. It always includes the
@@ -76,8 +78,9 @@ pub struct Segment {
 pub struct Landmark {
     slot: Slot,
     pub offset: u64,
-    /// The segment's `slot_bytes` before this slot.
+    /// The segment's counts before this slot.
     pub slot_bytes: u64,
+    pub packed_away_bytes: u64,
 }
 
 impl Name {
@@ -144,8 +147,9 @@ impl Segment {
             last_loaded_save: None,
             is_unread: false,
             slot_bytes: 0,
+            packed_away_bytes: 0,
             frames_end: offset,
-            landmarks: vec![Landmark { slot: first, offset, slot_bytes: 0 }],
+            landmarks: vec![Landmark { slot: first, offset, slot_bytes: 0, packed_away_bytes: 0 }],
         }
     }
 
@@ -163,12 +167,14 @@ impl Segment {
     }
 
     /// Takes note of one more slot, and of where its frame lies.
-    pub fn extend(&mut self, frame: Range<u64>, segment_bytes: u64) {
+    pub fn extend(&mut self, value: &Value, frame: Range<u64>, segment_bytes: u64) {
         self.last = self.last.next();
-        let Segment { last: slot, frames_end: offset, slot_bytes, .. } = *self;
+        let Segment { last: slot, frames_end: offset, slot_bytes, packed_away_bytes, .. } = *self;
         if offset - self.landmark(slot).offset > segment_bytes / LANDMARKS {
-            self.landmarks.push(Landmark { slot, offset, slot_bytes });
+            self.landmarks.push(Landmark { slot, offset, slot_bytes, packed_away_bytes });
         }
+        let packed_away = value.batches().iter().map(|it| it.size_bytes() - it.wire_bytes());
+        self.packed_away_bytes += packed_away.sum::<usize>() as u64;
         (self.frames_end, self.slot_bytes) = (frame.end, slot_bytes + frame.end - frame.start);
     }
 
