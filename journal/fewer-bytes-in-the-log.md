@@ -70,3 +70,6 @@ An independent review found that the log's digest covered the packed bytes. A re
 ## What stands in the way
 
 The limit is the names' own entropy, and at full size fewer directories repeat than here. That run will show how much. Compressing takes about 1 µs a write, on the thread that a large server's leader and acceptor share.
+
+The rules for a replica's own disk had the same fault as the acceptor's: they took the journal's bytes for the most that the snapshots could grow by. We found that by reading, and they now count what the journal unpacks to.
+An acceptor that looks at its neighbour's folder still sees only the files' sizes. So it reserves less for a journal that has yet to be checkpointed, which matters if that replica is down on a shared disk that is nearly full. No run has shown that.

@@ -124,4 +124,9 @@ The floor is two writes in the store and two votes, about 18,000. Reaching it ne
 
 A plain write still spends about 3,300 instructions in the lane: 800 on locks, 900 on its result, 750 on decoding and prefetching, and the rest on its session, the loop and the sweep.
 
-The lock's depth and `READS_FORGOTTEN` still hide in `most_carried_bytes`.
+## Later
+
+The script was run again, and now also trains on three large servers with a spread volume. It took 33 minutes on a machine with a load of about 100. Its program carries the mark of x86-64-v3.
+Under an emulator a Nehalem and a Sandy Bridge refused it with the same message, and a Haswell ran it.
+
+The options that hid in `most_carried_bytes` are now a type of their own, `Rider`, which one file folds into that number and out of it. The bytes are the same, since a client does not know the log's format.
