@@ -63,7 +63,8 @@ The same cluster, at a lower rate, stored 140 bytes a write for records of 311. 
 ## A full log that stayed full
 
 The vote log leaves twice its untrimmed size free, so that a replica on the same disk can journal and checkpoint it. Once slots were packed, that was too little for the checkpoint, which holds the unpacked bytes.
-`gridlog-sim --lasting` found it in each of four seeds whose log fills its disks: the replicas could not save, so nothing was trimmed and writes stopped for good. The log now also leaves what packing has saved.
+`gridlog-sim --lasting` found it in each of four seeds whose log fills its disks: the replicas could not save, so nothing was trimmed and writes stopped for good. Leaving room for what packing had saved ended that.
+But the log then held twice as many commands as before, and in 3 seeds of 144 a returning replica was still copying that larger state when the world ended. So the log now counts as if it were not packed, and packing gives it no more room.
 
 On 32 quiet cores, three servers at 1.7 million operations a second wrote 392 MB/s to their disk where they had written 640, with slower checkpoints too. Their CPU was about the same.
 

@@ -1,7 +1,7 @@
 //! When the log must stop growing.
 //!
 //! The log is trimmed only once replicas have saved it, and one of them may share this disk. So the
-//! log leaves its own untrimmed size free for a journal, and its unpacked size for a checkpoint. A
+//! log leaves twice its own unpacked size free: once for a journal, and once for a checkpoint. A
 //! checkpoint may also have to rewrite a file that is far larger than the log, and gets room for that.
 
 use std::io;
@@ -64,9 +64,10 @@ impl<F: Fs> VoteLog<F> {
         Ok(self.fullness(self.fs.free_bytes()?).0)
     }
 
-    /// The room that a replica needs to journal and checkpoint the untrimmed log.
+    /// The room that is left for a replica to journal and checkpoint the untrimmed log. A packed log counts
+    /// as unpacked in all three places. It would otherwise hold more work for a returning replica.
     fn bytes_for_replica(&self) -> u64 {
-        2 * self.untrimmed_bytes() + self.ledger.packed_away_bytes()
+        2 * self.untrimmed_bytes() + 3 * self.ledger.packed_away_bytes()
     }
 
     fn usable_bytes(&self, free_bytes: u64) -> u64 {
