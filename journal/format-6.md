@@ -47,3 +47,4 @@ tells a script to wait until all is well.
 Aliases and flags are fields of a node's membership now. They are plain and not tagged, because a node must refuse what it cannot read, and never skip it.
 Clients still get the layout of format 5. The status, and a lock's depth in `most_carried_bytes`, are unchanged. While format 5 is served, a sender needs the old layout anyway,
 so a tagged one would be a second layout beside it, and would delete nothing.
+A peer's status has since become [an enum in the live code](stalling-hosts.md#a-second-step-one-type-for-a-state-and-a-delay), which is converted where a message is encoded.

@@ -117,6 +117,37 @@ That is three new messages in format 6 and a new hook for state machines, and no
 The leader's own history of each proxy's round trips is gone, and `peers/peer.rs` is the one record that a pool keeps of a peer. The roles ask for a `State`, where they compared delays with 900, 1,800 and 3,600 s.
 The pongs still carry those delays. `marks`, `congestion`, `batcher/home`, `fan_out/deliveries` and the node's heartbeats still judge by themselves. `timeouts` had 131 functions, and has 133: one went and three came.
 
+### A second step: one type for a state and a delay
+
+`peers::Delay` is up with a delay, full, cut off, draining or down, and is ordered in that way. Pongs, pools, quorums and standbys all use it, and a sum is as bad as its worst part.
+`State`, and all arithmetic on 900, 1,800 and 3,600 s, are gone. That arithmetic had hidden a rule, which is now written down: if the best peer is full, any that answers is fit.
+
+**The wire still has those numbers,** in both formats, and only `Delay`'s own encoding knows them. An encoder cannot see the log's format, so tags would need a second variant of six messages while format 5 is served, and would delete nothing.
+A draining proxy has a number of its own, which 0.3.0 reads as cut off. Clients still get a `Distance` as one duration.
+
+**It is not yet one judge.** `marks`, `congestion`, `batcher/home`, `fan_out/deliveries` and the node's heartbeats are as they were. The files of `timeouts` had 139 functions before this step, deposits and the limit on a lagging shard, and have 140.
+
+## After deposits
+
+[Deposits](deposits.md) took the proxy leader out of a slot's way. The drill then ran once, at 100,000 a second on six cores that compilers shared. So its ratios of the p99 mean little: its mild weather came out worst of all but the storm.
+
+| Aim | The drill | The simulator |
+| --- | --- | --- |
+| Nothing refused in the storm | None | None, in 24 seeds |
+| At most 1 ballot in 10 s of storm | 1 | 0.46 on average |
+| A p99 of 1.2 times that in mild weather, beside a severe host | Not shown. Writes/reads took 69/63 ms beside a proxy, 118/133 an acceptor, 68/71 a replica and 51/39 four hosts, against 182/252 | 1.05 times on average in 15 seeds of 18, and 1.7 to 2.7 in the others |
+| Under 1 s of harm from a severe leader or zone | The leader's ended after 0.3 s. A zone was not run | It gave way in 0.66 s on average in 14 seeds of 18, and in 1.3 to 3.9 s in the others |
+| Recovery from an overload within 1 s | Not run | |
+
+| Bug | Now | What else causes it |
+| --- | --- | --- |
+| `slow-leader-shrinks-the-window` | Closed earlier | |
+| `starved-machines-stop-the-peak` | Open, until a run at full size shows otherwise | Its holes and its reads' wait are mended in the simulator's fleet |
+| `flow-promise-is-not-kept` | Open. 9 seeds of 200 miss, where 14 did | Those worlds have no stalls. [Its page](bugs/flow-promise-is-not-kept.md) has the causes that are known, and we did not trace these nine |
+| `dear-packets-stop-writes` | Open | A node that handles 500 packets a second cannot answer the pings of 48 sidecars and 18 replicas, we think. It was not traced |
+| `catching-up-delays-recovery` | Open | The returning replica must run what it missed, which takes as long as it takes |
+| `many-batchers-overdraw-a-window` | Open | A resource must hear of a flood before it can close a window |
+
 ## What stands in the way
 
 - Beside four severe hosts the simulated p99 was 1.16 times that in mild weather, on average, in 14 seeds of 18. In the other four it was about twice, which we did not trace.
