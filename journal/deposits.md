@@ -69,4 +69,4 @@ An independent review found that deposits which never got a slot stayed at their
 
 - A stalled leader, or two stalled acceptors of one column, still stop everything. The calm hosts' p99 of about 60 ms is mostly their own stalls and those, we think, and we did not trace it.
 - Ticks and recovered values still pass through one proxy.
-- None of this has run on real machines yet.
+- When this was written, deposits had run on real processes in the drill, and not on real machines.

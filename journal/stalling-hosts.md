@@ -136,8 +136,8 @@ A draining proxy has a number of its own, which 0.3.0 reads as cut off. Clients 
 | Nothing refused in the storm | None | None, in 24 seeds |
 | At most 1 ballot in 10 s of storm | 1 | 0.46 on average |
 | A p99 of 1.2 times that in mild weather, beside a severe host | Not shown. Writes/reads took 69/63 ms beside a proxy, 118/133 an acceptor, 68/71 a replica and 51/39 four hosts, against 182/252 | 1.05 times on average in 15 seeds of 18, and 1.7 to 2.7 in the others |
-| Under 1 s of harm from a severe leader or zone | The leader's ended after 0.3 s. A zone was not run | It gave way in 0.66 s on average in 14 seeds of 18, and in 1.3 to 3.9 s in the others |
-| Recovery from an overload within 1 s | Not run | |
+| Under 1 s of harm from a severe leader or zone | The leader's ended after 0.3 s. A zone's ended after 0.5 s in a second, quieter run, with a p99 of 73/25 ms against 28/20 | It gave way in 0.66 s on average in 14 seeds of 18, and in 1.3 to 3.9 s in the others |
+| Recovery from an overload within 1 s | **Missed:** service was last lost 2.3 s after the excess had ended, in that second run. We did not trace it, or run the older build beside it | |
 
 | Bug | Now | What else causes it |
 | --- | --- | --- |
