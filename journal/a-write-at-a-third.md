@@ -89,3 +89,5 @@ A write must read and rewrite a page of about 2.5 KB, which is 40 lines, and mak
   We could not count real ones here. The prototype reached 0.5 with a store that had no other rules. A build that is guided by a profile is the remaining way to lay out one path like that.
 - **A `stat` compares every name in its path,** which is about 600 of its 2,000 instructions and a quarter of its time. Keeping the whole path in each directory that has subdirectories would save about half of that, but takes memory, and every rename of such a directory ends them all.
 - **A delete into a trash** is a compound write, and a write in such a volume takes three or four times as long. Its profile is mostly allocation and repeated lookups, and it was not touched.
+
+[Waiting for memory](waiting-for-memory.md) goes on from here.

@@ -56,8 +56,17 @@ Two builds that hardly differed came out within 1%, while the times themselves v
 | Random requests on tiny trees, which make and rename many directories | 1.01 to 1.04 | 0.94 | 1.01 |
 | The mix in a volume with a trash, whose home has all of it | 0.55 | | |
 
-**Huge pages.** A busy replica below its memory limit now gives back only whole ones. After a load of 10 million files and 15 s of the mix on three servers, 89% of its heap had them, where it had been 63%. It was resident in 825 MB against 812.
-That is one run each, with the allocator's own setting. With the program's rule, which gives back everything when the process is idle, 78 to 84% of all that was resident had them. The allocator still gives back single blocks when it fails to claim a whole range.
+**Huge pages** took two steps. Each figure is one run of a load and 15 s of the mix.
+
+| A busy replica that is resident within its limit | Its heap on huge pages | Resident |
+| --- | --- | --- |
+| Before, 10 million files on three servers | 63% | 812 MB |
+| Gives back only whole huge pages, the same layout | 89% | 825 MB |
+| The same rule, 24 million files with separate roles | 79% | 1,595 MB |
+| And gives back nothing while it grows | 100% after the load, and 98% after resting | 1,608 MB |
+
+The first rule was not enough, because the allocator gives back single blocks when it fails to claim a whole range. An idle replica, or one beyond its limit, gives back all that it can, as before.
+We have no quiet run of a whole cluster with and without this, and none of hours, in which the allocator's own return every two minutes may split more.
 
 **A trash.** A delete into one took about 100,000 instructions, with 18 lookups, and votes that were encoded only to be decoded. A plain file at its volume's home now goes the short way of a `txn`, which uses the rules of single writes.
 Other deletes make fewer lookups. One in a partition that is not the home is still a transaction.
@@ -69,9 +78,23 @@ Other deletes make fewer lookups. One in a partition that is not the home is sti
 | Gathering each stage's addresses, and prefetching them in one tight loop. The measurements above predicted 60 ns for each cold page | A `stat` gained 4% in groups of 64 and lost 2% in groups of 12, and a write nothing |
 | A stage of its own for the pointer to a chunk of the table, which often misses | Gained 3% of a `stat` in large groups, and lost 6% in small ones |
 | A bit for each chunk that the table owns, so that a change does not read the chunk's count on another page. It needed `unsafe` | 0.997 and 1.006. It is in the history, and was taken back |
+| Plans again, as a bound: prefetching confirms the path, and the write trusts its hint. Stale hints made the two states differ a little | No change |
+| Copying a lease's token into an answer, in place of decoding and encoding it | No change |
 | Fetching four leaves ahead and not two | No change |
 | Fetching leaves into the second cache only | 9% slower |
 | 64 spare pages of each size and not 8 | 1%. Having none costs 13% |
 
 **Wrong guesses.** We expected the bursts to be the large gain, since the small programs were so clear. But most steps of a lookup hit the cache, and a core that shares its units with a busy neighbour pays for every instruction.
 A first trial of the allocator's setting showed nothing, because it was given as 2048, which means bytes there.
+
+## What stands in the way
+
+**The aim for a write is still missed.** Multiplied by the earlier work's ratios, which came from other runs, the store alone takes about 0.64 of `db916e27`'s time for a write, 0.59 for a `stat` and 0.56 for a list. The aims were 0.35 and 0.5.
+On the quieter core a write took 990 ns and a `stat` 240, which is about three times and twice the limits above.
+
+- **A write is flat.** It is still 6,000 instructions. Of 1,365 ns, prefetching took 290, the three climbs with their hashing 250, the lookup 100, decoding 100, allocation 85, sums 80, and changing the page 130.
+  Spliced records, one climb and branches in one allocation were not built, since each could save only a few of those percent, and the first is a second copy of the rules.
+- **Small rounds wait for one miss after another.** A hint, a chunk, a directory, three more for each level of branches, a leaf and a cell follow each other, at up to 400 ns each, and a group of five hides little of that. Prefetching was 19% of the lanes in such a cluster afterwards.
+- **Half of a `stat`'s instructions are the steps of prefetching,** mostly confirming its path. Only trusting a hash of the path would remove those.
+- **A volume with a trash** still takes about 2.5 times as long for a write. A delete adds three entries to one large directory, and their expiry removes three.
+- **Growing the table of hints now copies it,** in one pass, whenever the directories double. That pause was not measured. We estimate 10 ms for a million directories in one partition.
