@@ -60,6 +60,11 @@ Other limits count the bytes of a file, so a piece is padded to a quarter of wha
 
 The same cluster, at a lower rate, stored 140 bytes a write for records of 311. That stretch included the end of the load, whose batches are long and have no repeats.
 
+## A full log that stayed full
+
+The vote log leaves twice its untrimmed size free, so that a replica on the same disk can journal and checkpoint it. Once slots were packed, that was too little for the checkpoint, which holds the unpacked bytes.
+`gridlog-sim --lasting` found it in each of four seeds whose log fills its disks: the replicas could not save, so nothing was trimmed and writes stopped for good. The log now also leaves what packing has saved.
+
 On 32 quiet cores, three servers at 1.7 million operations a second wrote 392 MB/s to their disk where they had written 640, with slower checkpoints too. Their CPU was about the same.
 
 **It cost the key-value load dearly at first.** Its writes are 40 bytes with random values, of which Zstandard saved 7%. At 4 million a second that took a proxy leader's thread from 68 to 85% busy.
@@ -70,3 +75,6 @@ An independent review found that the log's digest covered the packed bytes. A re
 ## What stands in the way
 
 The limit is the names' own entropy, and at full size fewer directories repeat than here. That run will show how much. Compressing takes about 1 µs a write, on the thread that a large server's leader and acceptor share.
+
+The rules for a replica's own disk had the same fault as the acceptor's: they took the journal's bytes for the most that the snapshots could grow by. We found that by reading, and they now count what the journal unpacks to.
+An acceptor that looks at its neighbour's folder still sees only the files' sizes. So it reserves less for a journal that has yet to be checkpointed, which matters if that replica is down on a shared disk that is nearly full. No run has shown that.
