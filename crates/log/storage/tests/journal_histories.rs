@@ -292,6 +292,8 @@ fn what_packing_has_saved_is_counted_again_after_a_restart() {
     journal.append(LOG, &slots(1..=2)).unwrap();
     assert_eq!(journal.packed_away_bytes(), 0);
     journal.append(LOG, &[(Slot(3), value.clone()), (Slot(4), value)]).unwrap();
+    // A load writes the last save again, and counts it twice.
+    journal.append(LOG, &slots(5..=5)).unwrap();
     assert!(journal.slot_bytes() < 3000 && (5900..6100).contains(&journal.packed_away_bytes()));
     assert_eq!(owner_opens(&fs).packed_away_bytes(), journal.packed_away_bytes());
 }
