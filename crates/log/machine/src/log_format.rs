@@ -56,7 +56,7 @@ pub struct Draft(pub u8);
 
 impl Draft {
     /// Raise this with each change to what format 6 stores, sends or does, until it is released.
-    pub const OURS: Draft = Draft(3);
+    pub const OURS: Draft = Draft(4);
 
     /// The draft in which this build writes `format`. Earlier formats have no drafts.
     pub fn of(format: LogFormat) -> Option<Draft> {
