@@ -59,3 +59,23 @@ Other limits count the bytes of a file, so a piece is padded to a quarter of wha
 ## The result
 
 The same cluster, at a lower rate, stored 140 bytes a write for records of 311. That stretch included the end of the load, whose batches are long and have no repeats.
+
+## A full log that stayed full
+
+The vote log leaves twice its untrimmed size free, so that a replica on the same disk can journal and checkpoint it. Once slots were packed, that was too little for the checkpoint, which holds the unpacked bytes.
+`gridlog-sim --lasting` found it in each of four seeds whose log fills its disks: the replicas could not save, so nothing was trimmed and writes stopped for good. Leaving room for what packing had saved ended that.
+But the log then held twice as many commands as before, and in 3 seeds of 144 a returning replica was still copying that larger state when the world ended. So the log now counts as if it were not packed, and packing gives it no more room.
+
+On 32 quiet cores, three servers at 1.7 million operations a second wrote 392 MB/s to their disk where they had written 640, with slower checkpoints too. Their CPU was about the same.
+
+**It cost the key-value load dearly at first.** Its writes are 40 bytes with random values, of which Zstandard saved 7%. At 4 million a second that took a proxy leader's thread from 68 to 85% busy.
+So a long piece is now judged by a sample of 2 KiB, and left alone unless that loses an eighth. Such samples kept 92 to 97% of that load's bytes, and 28 to 70% of the mix's.
+
+An independent review found that the log's digest covered the packed bytes. A replica that failed to unpack a slot would then have skipped its writes with an equal digest. The digest now covers what was unpacked.
+
+## What stands in the way
+
+The limit is the names' own entropy, and at full size fewer directories repeat than here. That run will show how much. Compressing takes about 1 µs a write, on the thread that a large server's leader and acceptor share.
+
+The rules for a replica's own disk had the same fault as the acceptor's: they took the journal's bytes for the most that the snapshots could grow by. We found that by reading, and they now count what the journal unpacks to.
+An acceptor that looks at its neighbour's folder still sees only the files' sizes. So it reserves less for a journal that has yet to be checkpointed, which matters if that replica is down on a shared disk that is nearly full. No run has shown that.

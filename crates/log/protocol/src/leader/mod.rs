@@ -5,6 +5,7 @@
 
 mod active_proxies;
 mod change;
+mod deposits;
 mod election;
 mod flags;
 mod full_log;
@@ -27,6 +28,7 @@ use std::time::Duration;
 use self::active_proxies::ActiveProxies;
 pub(crate) use self::active_proxies::BATCHERS_PER_PROXY;
 use self::change::{Asker, Change, Copied, Step};
+use self::deposits::Deposits;
 use self::healer::Healer;
 use self::holes::SlowBallots;
 use self::office::{Election, Motive};
@@ -38,7 +40,7 @@ use self::trim::Checkpoints;
 use self::watch::{Delays, Watch};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
-use crate::peers::{Pool, State};
+use crate::peers::{Delay, Pool};
 use crate::wire::assignment::Assignment;
 use crate::wire::frontend::Response;
 use crate::wire::message::{Message, Progress, ToAcceptor, ToLeader, ToProxy, ToReplica};
@@ -75,6 +77,7 @@ pub(crate) struct Leader {
     chosen: BTreeSet<Slot>,
     /// The latest ask from each proxy, and whether it is still to be granted.
     asks: BTreeMap<NodeId, (Ask, bool)>,
+    deposits: Deposits,
     /// A read is waiting for this slot.
     wanted: Slot,
     proxies: Pool,
@@ -118,6 +121,7 @@ impl Leader {
             progress: Progress::default(),
             chosen: BTreeSet::new(),
             asks: BTreeMap::new(),
+            deposits: Deposits::default(),
             wanted: Slot::default(),
             proxies: all_proxies(cx),
             disks: Duration::ZERO,
@@ -139,7 +143,13 @@ impl Leader {
 
     pub fn on_message(&mut self, from: NodeId, message: ToLeader, cx: &mut Context) {
         match message {
-            ToLeader::Ask { ticket, column } => self.on_ask(from, Ask { ticket, column }),
+            ToLeader::Ask { ticket, column } => {
+                self.on_ask(from, Ask { ticket, column, is_deposited: false })
+            }
+            ToLeader::Deposited(payload) if self.term.is_some() => {
+                self.deposits.on_deposited(from, payload, cx)
+            }
+            ToLeader::Deposited(_) => {}
             ToLeader::Chosen { ballot, slot } => self.on_chosen(ballot, slot, cx),
             ToLeader::Voted(votes) => votes.iter().for_each(|vote| self.on_voted(from, vote, cx)),
             ToLeader::AlreadyCommitted { ballot, slot } => {
@@ -159,7 +169,7 @@ impl Leader {
             ToLeader::ProxyPong { sent, backlog, working_on, reach, is_in_transit, disks } => {
                 self.proxies.on_pong(from, sent, backlog, cx);
                 self.reaches.on_pong(from, reach, &self.proxies, cx);
-                if State::is_up(backlog) {
+                if backlog.is_up() {
                     self.disks = disks;
                 }
                 if let Some((ballot, _)) = working_on.filter(|_| is_in_transit) {
@@ -170,7 +180,7 @@ impl Leader {
                     term.widen_recovery(disks, cx);
                 }
             }
-            ToLeader::Echo { sent } => self.acceptors.on_pong(from, sent, Duration::ZERO, cx),
+            ToLeader::Echo { sent } => self.acceptors.on_echo(from, sent, cx),
             ToLeader::ProxyLoad { bytes_per_second } => {
                 self.active_proxies.on_load(from, bytes_per_second)
             }
@@ -224,6 +234,7 @@ impl Leader {
         // A second slot for the same ticket would be refused, and so become a hole.
         if self.asks.get(&proxy).is_none_or(|&(last, _)| last.ticket != ask.ticket) {
             self.asks.insert(proxy, (ask, true));
+            self.deposits.abandon(|it| it == proxy);
         }
     }
 
@@ -297,7 +308,7 @@ impl Leader {
         }
         let is_up = |node, role| match role {
             Role::Leader => node == cx.me || self.watch.standbys(cx).contains(&node),
-            _ => self.proxies.state(node, cx) != State::Down,
+            _ => self.proxies.delay(node, cx) != Delay::Down,
         };
         let holds_shard = |node| self.checkpoints.keeps_up(node, next, cx);
         let wins_dispute = |node| self.checkpoints.wins_dispute(node, next, cx);
@@ -329,6 +340,7 @@ impl Leader {
         (self.term, self.election, self.proxies) = (None, None, all_proxies(cx));
         self.chosen.clear();
         self.asks.clear();
+        self.deposits = Deposits::default();
         (self.reaches, self.acceptors) = (Reaches::default(), all_acceptors(cx));
         if !cx.membership.has_role(cx.me, Role::Leader) {
             let mut standbys = self.watch.standbys(cx).into_iter();
@@ -399,14 +411,20 @@ impl Leader {
         if self.change.as_ref().is_some_and(Change::pauses_log) {
             return;
         }
-        // Every slot holds up all that follow, so a proxy that lags the others gets none. But if no
-        // other asks, it may be the only one that the batchers reach.
+        while term.has_room()
+            && let Some((proxy, ask)) = self.deposits.pop(cx)
+        {
+            self.passed_over_since = None;
+            term.grant(proxy, ask, self.progress, cx);
+        }
+        // Any other slot holds up all that follow for its proxy, so one that lags the others gets none. But
+        // if no other asks, it may be the only one that the batchers reach.
         for (&proxy, (ask, open)) in self.asks.iter_mut().filter(|(_, (_, open))| *open) {
             let is_fit = self.proxies.is_fit(proxy, cx);
             self.passed_over_since = self.passed_over_since.or(Some(cx.now)).filter(|_| !is_fit);
             let is_last_resort = self.passed_over_since.is_some_and(|since| {
                 cx.now.since(since) > timeouts::last_resort_wait(self.proxies.best(cx).1, cx)
-                    && self.proxies.state(proxy, cx) == State::Up
+                    && self.proxies.delay(proxy, cx).is_up()
             });
             if term.has_room() && (is_fit || is_last_resort) {
                 term.grant(proxy, *ask, self.progress, cx);

@@ -7,6 +7,7 @@ use super::election::{Campaign, Outlook, Probe};
 use super::term::Term;
 use super::watch::{Delays, Handover};
 use crate::grid::Standing;
+use crate::peers::Delay;
 use crate::roster::Roster;
 use crate::wire::message::{Found, LeaderReach, Message, Reach, Report, ToLeader, ToProxy};
 use crate::{Ballot, Context, Incarnation, LogId, NodeId, Note, Role, Slot, Ticket, timeouts};
@@ -150,7 +151,7 @@ impl Leader {
 
     /// A leader needs an election quorum to fill a hole or to admit an acceptor, and its assignments
     /// go to the acceptors. So one that is far from them gives way before that is needed.
-    fn distance_to_quorum(&self, cx: &Context) -> Duration {
+    fn distance_to_quorum(&self, cx: &Context) -> Delay {
         self.acceptors.to_read_quorum(cx)
     }
 
@@ -390,6 +391,7 @@ impl Leader {
         self.chosen = self.chosen.split_off(&self.progress.committed.next());
         // The last leader may have answered these, and a proxy takes only one slot for an ask.
         self.asks.values_mut().for_each(|(_, open)| *open = false);
+        self.deposits.abandon(|_| true);
         self.term = Some(Term::new(*won, self.progress.committed, &self.chosen, cx));
 
         for proxy in cx.membership.clone().with_role(Role::Proxy) {

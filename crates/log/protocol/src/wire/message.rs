@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
 
-use super::assignment::Assignment;
+use super::assignment::{Assignment, PayloadId};
 use super::catch_up::{Answer, Question};
 use super::fan_out::FanOut;
 use super::grant::{Grant, Unfinished, Usage};
@@ -21,6 +21,7 @@ use super::vote::{Vote, VoteHeader};
 use crate::disk_history::DiskHistory;
 use crate::grid::Standing;
 use crate::membership::Unserved;
+use crate::peers::Delay;
 use crate::roster::Roster;
 use crate::{
     Ballot, ConnId, Cost, Epoch, Fingerprint, FormatId, Incarnation, LogId, Mark, Membership,
@@ -141,6 +142,7 @@ impl Message {
                         | ToLeader::Promise { .. }
                         | ToLeader::Inherited { .. }
                         | ToLeader::Voted(_)
+                        | ToLeader::Deposited(_)
                 )
         )
     }
@@ -176,7 +178,12 @@ impl Message {
         match self {
             Message::Proxy(message) => matches!(message, ToProxy::Submit { .. }),
             Message::Acceptor(message) => {
-                matches!(message, ToAcceptor::Accept { .. } | ToAcceptor::Payload { .. })
+                matches!(
+                    message,
+                    ToAcceptor::Accept { .. }
+                        | ToAcceptor::Payload { .. }
+                        | ToAcceptor::Deposit { .. }
+                )
             }
             Message::Found(_, Found::Votes { .. }) => true,
             Message::Found(asker, Found::Listing(_)) => asker.gets_bulky_listings(),
@@ -236,12 +243,12 @@ pub enum ToBatcher {
     Pong {
         role: Role,
         sent: Time,
-        backlog: Duration,
+        backlog: Delay,
         over_budget: Vec<Principal>,
         /// Its [distance](crate::peers) from the nodes that it needs.
-        onward: Duration,
+        onward: Delay,
         /// The unbatchers that are not near a replica, with their distances from it.
-        distant: Vec<(NodeId, Duration)>,
+        distant: Vec<(NodeId, Delay)>,
         unfinished: Unfinished,
         grant: Grant,
         /// From a replica: how much memory this batcher's unlogged writes may come to take there.
@@ -251,6 +258,9 @@ pub enum ToBatcher {
     PositionsLeft(u32),
     /// From a proxy that was sent [`ToProxy::Gather`], and has since asked a read quorum of its epoch.
     Gathered { ticket: Ticket, watermark: Slot },
+    /// From a replica, since format 6, with each pong while its shard lags: what each tenant's writes to
+    /// the shard may cost in a second.
+    WriteLimit(Cost),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -285,7 +295,7 @@ pub enum ToLeader {
     /// first slot that it has in hand. That slot's value `is_in_transit` while it crosses a slow link.
     ProxyPong {
         sent: Time,
-        backlog: Duration,
+        backlog: Delay,
         working_on: Option<(Ballot, Slot)>,
         reach: Reach,
         is_in_transit: bool,
@@ -295,7 +305,7 @@ pub enum ToLeader {
     /// From a proxy, in answer to [`ToProxy::ActiveProxies`]: how much it has lately been sending.
     ProxyLoad { bytes_per_second: u64 },
     /// From a standby, with how long it would take to get a value chosen: now, and usually.
-    Ping { delay: Duration, usual: Option<Duration>, reach: LeaderReach },
+    Ping { delay: Delay, usual: Option<Duration>, reach: LeaderReach },
     /// From an acceptor that was sent [`Message::AskEcho`].
     Echo { sent: Time },
     /// From a leader whose log is moving.
@@ -318,6 +328,8 @@ pub enum ToLeader {
     /// From an acceptor, since format 6: these votes of the short path are on its disk, and it has
     /// waited in vain to hear that they are committed.
     Voted(Vec<Assignment>),
+    /// From a voter that was sent [`ToAcceptor::Deposit`]: it has that payload, and could vote for it.
+    Deposited(PayloadId),
 }
 
 /// Which of the nodes that it needs a proxy is in touch with. More is better, field by field.
@@ -348,7 +360,7 @@ pub struct ProxyDistances {
     /// A leader that is cut off may not know that it has been replaced.
     pub ballot: Ballot,
     /// The proxies that are not near the leader, or that reach fewer replicas than others do.
-    pub distant: Vec<(NodeId, Duration)>,
+    pub distant: Vec<(NodeId, Delay)>,
     /// A proxy that hears nothing more for this long is cut off from the leader.
     pub lifetime: Duration,
 }
@@ -421,12 +433,12 @@ pub enum ToProxy {
     LeaderPing { sent: Time, distances: Option<ProxyDistances> },
     /// From a replica that was sent [`Message::AskEcho`].
     Echo { sent: Time },
-    /// From an acceptor that can vote. `backlog` is how long its disk takes: very long if full.
-    Pong { sent: Time, backlog: Duration },
+    /// From an acceptor that can vote. `backlog` is how long its disk takes.
+    Pong { sent: Time, backlog: Delay },
     /// From an acceptor, once the vote is on disk. It tells the replicas too.
     Voted(Assignment),
     /// From a replica that cannot count enough votes: say which of your payloads are chosen in slots
-    /// after this one, now and for a while.
+    /// after this one. If the next slot is among them, go on doing so for a while.
     Confirm { after: Slot },
     /// From a replica that has submitted large votes: what they cost each tenant.
     Surcharges(Vec<(Principal, Cost)>),
@@ -479,6 +491,8 @@ pub enum ToAcceptor {
     /// Since format 5, asks for whole votes that another acceptor has listed. The answer leaves out
     /// those that this one has not checked since it started.
     FetchChecked { asker: Role, ticket: Ticket, slots: Vec<Slot> },
+    /// From a proxy, since format 6: a `Payload` for which it will not ask. Tell the leader that it is here.
+    Deposit { ticket: Ticket, batches: Vec<Batch> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -514,7 +528,7 @@ pub enum ToReplica {
     /// From an unbatcher, or from a batcher with what its tenants have asked of the shard.
     Ping { sent: Time, usage: Vec<Usage> },
     /// From a proxy, as in [`ToBatcher::Pong`]. The leader would like batches to go to the `active`.
-    Pong { sent: Time, backlog: Duration, onward: Duration, active: Option<Vec<NodeId>> },
+    Pong { sent: Time, backlog: Delay, onward: Delay, active: Option<Vec<NodeId>> },
     /// From an acceptor or an unbatcher that was sent [`Message::AskEcho`].
     Echo { sent: Time },
     /// From a peer of the same shard: its recent state hashes.
@@ -539,6 +553,8 @@ pub enum ToReplica {
     Confirmed(Vec<Assignment>),
     /// From a batcher to its home replica: a ping that travels with the reads.
     Report { sent: Time, usage: Vec<Usage> },
+    /// From an acceptor, since format 6, now and then: the slots after this one take half of its room.
+    LogHalfFull { trimmed: Slot },
 }
 
 /// Whether a batch of reads may be sent to a second replica.

@@ -11,6 +11,7 @@ mod change;
 mod hidden;
 mod labels;
 mod layout;
+mod lines;
 mod namespace;
 mod parity;
 mod path;
@@ -18,7 +19,7 @@ mod search;
 mod store;
 mod tree;
 
-pub use access::{permits, permits_in_format_5, stays_within};
+pub use access::{is_renewal, permits, permits_in_format_5, stays_within};
 pub use batch::{ImportBatch, ImportItem, NewEntry};
 pub use change::{Aftermath, Change, Written, decode_change, paths_of_change, scope_of};
 pub use namespace::{Namespace, check_exact_trash_flags, check_invariants};

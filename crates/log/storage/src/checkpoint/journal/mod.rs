@@ -54,6 +54,9 @@ pub struct Journal<F: Fs> {
     /// Segments that the manifest covers, waiting to be reused or freed.
     spent: Vec<Segment>,
     recycles: bool,
+    /// Whether somebody has read to the end since the last segment began. That segment then stays in the page
+    /// cache, or an archiver would fetch each save from the disk again, and hold up the next.
+    is_followed: bool,
     /// The slots after this one stay in `segments`, where peers can read them, even once the
     /// manifest covers them.
     kept_after: Slot,
@@ -124,6 +127,14 @@ impl<F: Fs> Journal<F> {
     pub fn slot_bytes(&self) -> u64 {
         let after =
             |it: &Segment| it.slot_bytes - it.landmark(self.manifest_slot.next()).slot_bytes;
+        self.segments.iter().filter(|it| it.last > self.manifest_slot).map(after).sum()
+    }
+
+    /// How much more those slots would take if none were packed. The snapshots may grow by that too.
+    pub fn packed_away_bytes(&self) -> u64 {
+        let after = |it: &Segment| {
+            it.packed_away_bytes - it.landmark(self.manifest_slot.next()).packed_away_bytes
+        };
         self.segments.iter().filter(|it| it.last > self.manifest_slot).map(after).sum()
     }
 
@@ -224,8 +235,12 @@ impl<F: Fs> Journal<F> {
             let is_next = it.last.next() == first && it.header.name.log == log;
             is_next && it.slot_bytes < limit && it.bytes < padded_limit && it.damaged_at.is_none()
         };
-        let open = self.open.take().filter(|_| self.segments.back().is_some_and(follows));
-        let (file, new) = match open {
+        let ended = self.open.take_if(|_| !self.segments.back().is_some_and(follows));
+        if let Some(file) = ended {
+            file.evict();
+            self.is_followed = false;
+        }
+        let (file, new) = match self.open.take() {
             Some(file) => (file, None),
             None => {
                 let name = Name { first, serial: self.next_serial, log };
@@ -243,13 +258,17 @@ impl<F: Fs> Journal<F> {
             undone.and(Err(error))
         })?;
         file.sync().map_err(fatal)?;
-        file.evict();
+        if !self.is_followed {
+            file.evict();
+        }
         if let Some(segment) = new {
             self.fs.sync_dir().map_err(fatal)?;
             self.push(segment);
         }
         let segment = self.segments.back_mut().expect("it was open, or has just been added");
-        frames.iter().for_each(|frame| segment.extend(frame.clone(), self.segment_bytes));
+        for (frame, (_, value)) in frames.iter().zip(slots) {
+            segment.extend(value, frame.clone(), self.segment_bytes);
+        }
         (segment.bytes, self.open) = (bytes, Some(file));
         Ok(frames.len())
     }
@@ -387,6 +406,7 @@ impl<F: Fs> Journal<F> {
             })?;
         }
         let more = self.index_of(next).is_some();
+        self.is_followed |= !more && !values.is_empty();
         Ok((more || !values.is_empty()).then_some(Page { values, more }))
     }
 
@@ -422,8 +442,8 @@ impl<F: Fs> Journal<F> {
         let read = self.fs.open(&segment.name()).and_then(|file| {
             let mut records = segment.records(&file, segment.first(), segment.bytes);
             while records.slot <= most {
-                records.next()?;
-                segment.extend(records.frame(), self.segment_bytes);
+                let (_, value) = records.next()?;
+                segment.extend(&value, records.frame(), self.segment_bytes);
             }
             Ok(())
         });

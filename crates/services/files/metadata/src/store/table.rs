@@ -70,13 +70,6 @@ impl<T: Shared> Table<T> {
         TableReader(&self.groups)
     }
 
-    /// Asks for the pointer that leads to this item.
-    #[inline(always)]
-    pub fn prefetch_pointer(&self, index: usize) {
-        let (group, chunk, _) = split(index);
-        fetch_line((*self.groups[group]).as_ptr().wrapping_byte_add(chunk * size_of::<Level<T>>()));
-    }
-
     /// Changes a chain of items, each of which names the next. Returns false if the chain leaves the table,
     /// or is longer than that.
     #[inline(always)]
