@@ -158,6 +158,8 @@ The test programs with real processes ran on two cores of a machine whose load w
 
 `an_import_that_no_one_shard_could_hold_is_spread_as_it_loads` failed, and its steps failed in 2 of 6 more runs. A replica with one lane is busy while an import fills it, and the planner moved a piece for that load, once leaving shards of 18, 26 and 35 MiB.
 Those runs shared the cores with other tests. The cause is that the replicas price an import as load, and one round of load is enough for a move.
+The planner now moves nothing of a volume for load within 5 s after one of its parts has grown by a quarter in a round. A first version spared only that part, and its unit test showed a neighbour moving instead.
+Nine runs then moved nothing. That is weak proof, since those imports took 5 to 8 s and the failing ones 11 to 13. Large pieces grow too slowly for this rule, so an import at full size can still be followed by a move. Pricing imports apart would mend that.
 
 ## Two retired layouts
 
