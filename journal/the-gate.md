@@ -161,6 +161,12 @@ Those runs shared the cores with other tests. The cause is that the replicas pri
 The planner now moves nothing of a volume for load within 5 s after one of its parts has grown by a quarter in a round. A first version spared only that part, and its unit test showed a neighbour moving instead.
 Nine runs then moved nothing. That is weak proof, since those imports took 5 to 8 s and the failing ones 11 to 13. Large pieces grow too slowly for this rule, so an import at full size can still be followed by a move. Pricing imports apart would mend that.
 
+## Failures before the release
+
+| What failed | Cause |
+| --- | --- |
+| `replicas_give_a_backup_at_new_addresses`, in 5 of 107 runs | [A replica that was started for the backup wrote a checkpoint past the common slot](bugs/restart-spoils-the-common-slot.md). We suspected the new pace of checkpoints, but a build from before it failed too, in 1 of 12 |
+
 ## Two retired layouts
 
 - **The wire's `OpenSession`** is denied, and its number is reserved. No client of 0.2.0 or 0.3.0 sends it. Tests open provisional sessions instead, and the fault suite's own client confirms each, so its sessions have the same term as before.

@@ -44,8 +44,8 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     replay_bytes: u64,
     /// The same measure for the commands that the last checkpoint was started to cover.
     earlier_replay_bytes: u64,
-    /// No checkpoint step has run since the last load.
-    is_fresh: bool,
+    /// The slot at which the last load ended, until a step has seen a later one or begun a checkpoint.
+    loaded: Option<Slot>,
     busy: BusyPartitions,
     /// What `busy` had counted when the last checkpoint began.
     counted_at_start: u64,
@@ -86,7 +86,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             checkpoint: None,
             replay_bytes: 0,
             earlier_replay_bytes: 0,
-            is_fresh: false,
+            loaded: None,
             busy: BusyPartitions::default(),
             counted_at_start: 0,
             has_saved_busy: false,
@@ -224,7 +224,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
                 let share =
                     journal_writer.journal_bytes() / journal_writer.tuning.load_threads as u64;
                 self.replay_bytes = share.max(self.take_replay_bytes());
-                (self.outdated, self.is_fresh) = (outdated, true);
+                (self.outdated, self.loaded) = (outdated, Some(loaded.slot));
                 Ok(Event::Loaded(loaded))
             }
             Err(error) if is_damage(&error) => {
@@ -361,6 +361,13 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         Ok(self.replay_in_floors() == 0 && self.journal_writer.can_wait(reshuffled_at)?)
     }
 
+    /// Whether no slot has been applied since the load. The log may then be gone for good, and a backup from
+    /// replicas needs a slot that all shards have. Files cannot be wound back to it, so none is written that
+    /// would only shorten a restart.
+    fn is_as_loaded(&self) -> bool {
+        self.loaded == Some(self.lanes.lock(0).global().slot())
+    }
+
     fn is_overdue(&self) -> bool {
         self.journal_writer.is_overdue(self.earlier_replay_bytes + self.replay_bytes)
             && self.replay_in_floors() >= 2
@@ -384,6 +391,9 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let (lanes, writer) = (&*self.lanes, &*self.journal_writer);
         // The lanes' state does not belong on a disk that has been wiped, or is taking a peer's files.
         if writer.are_snapshots_held() || writer.durable_unless_damaged().is_none() {
+            return Ok(false);
+        }
+        if self.is_as_loaded() {
             return Ok(false);
         }
         // A checkpoint that is under way will soon reach the partition, and shares its pace with this.
@@ -421,7 +431,10 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let reshuffled_at = self.lanes.lock(0).global().reshuffled_at();
         self.replay_bytes += self.take_replay_bytes();
         let need = self.journal_writer.need(reshuffled_at, self.replay_bytes)?;
-        let is_late = std::mem::take(&mut self.is_fresh);
+        if matches!(need, Need::None | Need::Routine) && self.is_as_loaded() {
+            return Ok(None);
+        }
+        let is_late = self.loaded.take().is_some();
         // Continuing would replace files that a peer is copying.
         let may_wait = need == Need::None && self.journal_writer.are_snapshots_held();
         if may_wait && !self.checkpoint.as_ref().is_some_and(Checkpoint::is_repair) {

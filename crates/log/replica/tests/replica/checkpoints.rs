@@ -254,6 +254,34 @@ fn checkpoints_that_restarts_keep_cutting_short_still_reach_every_snapshot() {
     assert!((0..12).all(|key| snapshot(&shard, key) != before[usize::from(key)]));
 }
 
+/// If the acceptors are lost, another shard may end before this one, and a backup needs a slot that both have.
+#[test]
+fn a_restart_writes_no_snapshot_or_manifest_until_the_log_goes_on() {
+    let for_a_checkpoint = Tuning::tiny();
+    let for_a_busy_partition =
+        Tuning { journal_floor_bytes: 1 << 20, busy_partition_bytes: 16 << 10, ..Tuning::tiny() };
+    let has_files = |shard: &Shard| {
+        let snapshot = format!("image-{:05}", gridlog_kv::partition_of(b"key").0);
+        ["base", &snapshot].iter().any(|name| shard.nodes[0].fs.read_file(name).unwrap().is_some())
+    };
+    for tuning in [for_a_checkpoint, for_a_busy_partition] {
+        let mut shard = Shard::new(1);
+        (shard.nodes[0].tuning, shard.nodes[0].checkpoints) = (tuning, false);
+        for fill in 0..10 {
+            shard.log.write(Op::Put { key: b"key", value: &[fill; 4000] });
+            wait_until_durable(&mut shard);
+        }
+        shard.restart(0);
+        shard.nodes[0].checkpoints = true;
+        shard.run_for(Duration::from_secs(5));
+        assert_eq!(shard.replica(0).on_disk, shard.log.end());
+        assert!(!has_files(&shard));
+
+        shard.churn(1);
+        shard.run_until(has_files);
+    }
+}
+
 #[test]
 fn a_journal_that_several_threads_would_replay_may_be_that_much_longer() {
     let mut shard = Shard::new(1);

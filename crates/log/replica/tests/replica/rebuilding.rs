@@ -344,6 +344,7 @@ fn no_checkpoint_is_copied_while_the_acceptors_have_the_log() {
     let mut shard = far_behind(10_000, 10);
     shard.nodes[1].tuning.journal_floor_bytes = 0;
     shard.restart(1);
+    shard.churn(1);
     shard.run_until(|shard| shard.count(1, Note::Checkpoints) > 0);
     shard.start(0);
     shard.assert_catches_up(0);

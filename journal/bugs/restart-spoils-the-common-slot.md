@@ -1,0 +1,16 @@
+# restart-spoils-the-common-slot
+
+**How it showed.** `replicas_give_a_backup_at_new_addresses` failed in about one run of twenty on a busy machine. All nodes were killed, the replicas alone were started, and `backup --from-replicas` found no slot that the shards had in common.
+
+**Cause.** In the folders of a failed run, shard 0 ended at slot 174 and shard 1 at 175, and their checkpoints had been of slots 20 to 35. So slot 174 would have done. But a checkpoint was due after the load, and each replica wrote one a quarter of a second later,
+at its own last slot. A checkpoint cannot be wound back. The test usually passed because the backup came first, or because both shards ended at one slot.
+
+So the manual's own step, to start every replica, could leave only an uneven backup, for good. A large cluster is more exposed than the test: its shards seldom end at one slot, a checkpoint or a busy partition's snapshot is often due, and the backup waits for the slowest load.
+
+**Fix.** After a load, a replica begins no routine checkpoint, and saves no busy partition, until it has applied another slot. Even an idle cluster writes slots, so that costs a live one nothing.
+A replica that gets slots from a peer may write files, but that peer does not. A repair, a disk that is filling, a gap in the journal and a finished move still get their checkpoints at once.
+
+**Test.** The replica's `a_restart_writes_no_snapshot_or_manifest_until_the_log_goes_on`. The planted bug `checkpoint-before-the-log-goes-on` takes the fix out. The test that failed is unchanged.
+The set-up of `no_checkpoint_is_copied_while_the_acceptors_have_the_log` got a checkpoint by a restart beside a silent log, and now writes one slot as well.
+
+**What remains.** A checkpoint that is written before the replica stops, or while it runs on without acceptors, can still be later than another shard's end.
