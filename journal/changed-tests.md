@@ -102,3 +102,7 @@ That review also did the last three rows of the table before this one. Nobody el
 
 `a_write_is_answered_though_its_proxy_dies_as_soon_as_it_has_asked` waits for a second ballot, which the leader [no longer needs](stalling-hosts.md#votes-to-the-leader).
 It now loses the acceptors' reports too, so that it still covers the recovery of such a slot. Its assertions are the same.
+
+## No routine checkpoint beside a silent log
+
+`no_checkpoint_is_copied_while_the_acceptors_have_the_log` writes one slot after its restart, since [a checkpoint now waits for that](bugs/restart-spoils-the-common-slot.md). Its assertion is the same. An independent review found it as strict.

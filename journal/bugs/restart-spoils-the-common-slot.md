@@ -8,9 +8,8 @@ at its own last slot. A checkpoint cannot be wound back. The test usually passed
 So the manual's own step, to start every replica, could leave only an uneven backup, for good. A large cluster is more exposed than the test: its shards seldom end at one slot, a checkpoint or a busy partition's snapshot is often due, and the backup waits for the slowest load.
 
 **Fix.** After a load, a replica begins no routine checkpoint, and saves no busy partition, until it has applied another slot. Even an idle cluster writes slots, so that costs a live one nothing.
-A replica that gets slots from a peer may write files, but that peer does not. A repair, a disk that is filling, a gap in the journal and a finished move still get their checkpoints at once.
+A repair, a disk that is filling, a gap in the journal and a finished move still get their checkpoints at once.
 
-**Test.** The replica's `a_restart_writes_no_snapshot_or_manifest_until_the_log_goes_on`. The planted bug `checkpoint-before-the-log-goes-on` takes the fix out. The test that failed is unchanged.
-The set-up of `no_checkpoint_is_copied_while_the_acceptors_have_the_log` got a checkpoint by a restart beside a silent log, and now writes one slot as well.
+**Test.** The replica's `a_restart_writes_no_snapshot_or_manifest_until_the_log_goes_on`. The planted bug `checkpoint-before-the-log-goes-on` takes the fix out. The test that failed is unchanged. With the backup delayed by a second, it failed 3 of 24 runs before the fix, and none of 24 after.
 
-**What remains.** A checkpoint that is written before the replica stops, or while it runs on without acceptors, can still be later than another shard's end.
+**What remains.** A checkpoint that is written before the replica stops, or while it runs on without acceptors, can still be later than another shard's end. A replica that fetches slots from a peer may write one too, so only the furthest replica of a shard is sure to keep the common slot.
