@@ -105,6 +105,8 @@ The service lost when a server dies at 60% of the rate was not measured.
 
 ## The bytes on disk, and a design to cut them
 
+[A later page](holding-the-rate.md) says what became of this.
+
 Nothing here was built. The totals were measured at the device, at 1.5 million operations a second, of which 345,000 are writes. **Their parts are computed,** from 205 bytes a write, which [the plumbing](plumbing.md) measured on the mix over many volumes.
 
 | For three servers | MiB/s | From |
