@@ -102,3 +102,8 @@ That review also did the last three rows of the table before this one. Nobody el
 
 `a_write_is_answered_though_its_proxy_dies_as_soon_as_it_has_asked` waits for a second ballot, which the leader [no longer needs](stalling-hosts.md#votes-to-the-leader).
 It now loses the acceptors' reports too, so that it still covers the recovery of such a slot. Its assertions are the same.
+
+## The planner has a tenant's share
+
+`a_nodes_own_work_gets_a_smaller_window_of_the_log_than_a_tenants` held the planner to a tenth of a tenant's weight, which `8565a54e` removed on purpose. Its successor has the same reports, and demands
+exactly the window of the tenant beside it, and that of a tenant in its place.

@@ -456,15 +456,18 @@ fn a_tenant_whose_votes_are_large_gets_a_smaller_window_of_the_log() {
 }
 
 #[test]
-fn a_nodes_own_work_gets_a_smaller_window_of_the_log_than_a_tenants() {
-    let mut c = cluster(1);
-    c.lose("b > p1 Ping");
-    let node = Principal::of_node(1);
-    for _ in 0..10 {
-        windows_of_the_log(&mut c, [node, QUIET]);
-    }
-    let [node, quiet] = windows_of_the_log(&mut c, [node, QUIET]);
-    assert!(node * 2 < quiet, "{node:?} and {quiet:?}");
+fn a_nodes_own_work_gets_the_same_window_of_the_log_as_a_tenants() {
+    let last_windows = |first: Principal| {
+        let mut c = cluster(1);
+        c.lose("b > p1 Ping");
+        for _ in 0..10 {
+            windows_of_the_log(&mut c, [first, QUIET]);
+        }
+        windows_of_the_log(&mut c, [first, QUIET])
+    };
+    let [node, quiet] = last_windows(Principal::of_node(1));
+    assert!(node == quiet && node > Cost::ZERO, "{node:?} and {quiet:?}");
+    assert_eq!([node, quiet], last_windows(NOISY), "a tenant in its place gets another window");
 }
 
 #[test]
