@@ -87,3 +87,6 @@ the client's read buffer, rustls's two buffers, the pipeline's buffer, and a fra
 - **A read's median is 6 to 8 ms.** By the code it is a sum of beats and pauses: the generator's turn twice, the sidecar's round three times, its pause of 2 ms between batches of reads, the watermark, the slot and a round of the lanes.
 - **Both ends are at three times the limit.** Their profiles are flat, and mostly misses on each connection's state, which has left the cache in the 8 ms between two requests.
 - **Real processes were not measured.** Each must also be woken and switched to, which no transport saves. A trial with 200 processes only overloaded the busy machine.
+- **A sidecar's event loop is now a host's limit.** At full size it ran 62% of the time for 130,000 requests a second, and filled up on hosts that lost a third of their CPU or more.
+  We tried polling less often during a backlog, and a lower price for a mailbox's turn, so that a round serves twice as many. Together, that took 6.5, 5.7, 6.8 and 6.7 µs against 6.3, 6.0, 6.8 and 7.0, so it was dropped.
+  The I/O threads could do the polling and the posting, which are about a quarter of that thread's own code. Until then such a host needs two sidecars.
