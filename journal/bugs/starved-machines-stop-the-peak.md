@@ -46,3 +46,5 @@ In two seeds a starved leader kept its office while the log was full, which is [
 **Cost.** A proxy that keeps stalling gets no work, even while the others are full.
 
 It has since run twice on 36 servers, before and after the work on stalling hosts, and still refuses requests. [Where the time goes](../where-the-time-goes.md) has both runs.
+
+With deposits and compressed slots, [the whole target](../the-whole-target.md) ran for ten minutes with no ballot, and the servers refused 0.018%. What is left is at the frontends: a starved host fills its sidecar's one event loop.
