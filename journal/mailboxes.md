@@ -66,6 +66,30 @@ With the first two changes, 4 million files, TLS, three replicas and a connectio
 
 At a million a second the generator took 7.5 to 8.0 µs a request, the sidecars 6.3 to 6.8, and the servers 8.5. Two layouts answered 1.4 million without a refusal.
 
+With all the changes, three servers of 3 lanes and 8 sidecars, in one trial of 5 s each:
+
+| Variant | Writes' p99 in ms, at 0.9 and 1.15 million | Threads waiting for a core, at each rate |
+| --- | --- | --- |
+| 12 generator threads | **19.2,** 36 | 3.2 and 6.1 |
+| 15 | 19.8, 337 | 5.1 and 10.3 |
+| 12, and pauses of at most 1 ms for load and for the network | 22, 60 | 3.7 and 6.2 |
+| 12, and huge pages in the sidecars. They saved 2 to 4% of the event loop, and were not kept | 18.3, 29 | 2.9 and 5.5 |
+
+**So 0.9 million holds, for 5 s, and the aim of 1.5 million is missed.** We had guessed that shorter pauses, or still more threads, would help. Neither did.
+
+## Real processes
+
+400 processes, each with one connection and 130 requests a second, ran against one sidecar on those cores. One build alternated with and without its offer of mailboxes.
+
+| | By socket | With mailboxes |
+| --- | --- | --- |
+| The sidecar, µs a request | 14.9, 16.1 | 11.9, 11.7 |
+| A generator's process, µs a request | 108, 113 | 102, 99 |
+| Reads' median, ms | 6.5, 6.7 | 5.1, 4.7 |
+
+**Real frontends gain much less than the generator's do: about a quarter in the sidecar.** Each answer wakes a sleeping process, which no transport saves, and each of these processes also wakes for its own timer.
+The event loop was 63 to 68% busy at only 52,000 requests a second, since it rings the bells itself until it reads 80,000 or falls behind. It should probably hand them to its threads sooner.
+
 ## Sidecars that never used their threads
 
 On real hosts with 130,000 requests a second, five sidecars of thirty ran their event loops at 85 to 95%, left their I/O threads idle, and refused their clients.
@@ -82,11 +106,10 @@ the client's read buffer, rustls's two buffers, the pipeline's buffer, and a fra
 
 ## What stands in the way
 
-- **The tail gives out first,** with 30% of the machine idle. Reads and writes have nearly the same p99, and the layout with the most threads did best.
-  We guess that two threads which are each 75% busy share a core for tens of milliseconds, but have not traced it.
+- **The tail gives out first,** with 30% of the machine idle. Reads and writes have nearly the same p99.
+  From 0.9 to 1.15 million, the threads that wait for a core double, and a round of the lanes grows from 1.0 to 2.7 ms. Single slow requests were not traced.
 - **A read's median is 6 to 8 ms.** By the code it is a sum of beats and pauses: the generator's turn twice, the sidecar's round three times, its pause of 2 ms between batches of reads, the watermark, the slot and a round of the lanes.
 - **Both ends are at three times the limit.** Their profiles are flat, and mostly misses on each connection's state, which has left the cache in the 8 ms between two requests.
-- **Real processes were not measured.** Each must also be woken and switched to, which no transport saves. A trial with 200 processes only overloaded the busy machine.
 - **A sidecar's event loop is now a host's limit.** At full size it ran 62% of the time for 130,000 requests a second, and filled up on hosts that lost a third of their CPU or more.
   We tried polling less often during a backlog, and a lower price for a mailbox's turn, so that a round serves twice as many. Together, that took 6.5, 5.7, 6.8 and 6.7 µs against 6.3, 6.0, 6.8 and 7.0, so it was dropped.
   The I/O threads could do the polling and the posting, which are about a quarter of that thread's own code. Until then such a host needs two sidecars.
