@@ -106,3 +106,8 @@ It now loses the acceptors' reports too, so that it still covers the recovery of
 ## No routine checkpoint beside a silent log
 
 `no_checkpoint_is_copied_while_the_acceptors_have_the_log` writes one slot after its restart, since [a checkpoint now waits for that](bugs/restart-spoils-the-common-slot.md). Its assertion is the same. An independent review found it as strict.
+
+## The planner has a tenant's share
+
+`a_nodes_own_work_gets_a_smaller_window_of_the_log_than_a_tenants` held the planner to a tenth of a tenant's weight, which `8565a54e` removed on purpose. Its successor has the same reports, and demands
+exactly the window of the tenant beside it, and that of a tenant in its place.
