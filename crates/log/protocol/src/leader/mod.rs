@@ -282,7 +282,7 @@ impl Leader {
         operator: (ConnId, Tag),
         cx: &mut Context,
     ) {
-        match self.vet(&next, cx) {
+        match self.vet(&next, |_| false, cx) {
             Ok(copies) => {
                 self.change = Some(Change::new(next, copies, Asker::Operator(operator), cx))
             }
@@ -292,7 +292,13 @@ impl Leader {
         }
     }
 
-    fn vet(&self, next: &Membership, cx: &Context) -> Result<vet::Copies, String> {
+    /// A replica that `is_left_out` counts as no copy of its shard.
+    fn vet(
+        &self,
+        next: &Membership,
+        is_left_out: impl Fn(NodeId) -> bool,
+        cx: &Context,
+    ) -> Result<vet::Copies, String> {
         if !self.is_in_office() {
             return Err("this node is not leading".into());
         }
@@ -310,7 +316,7 @@ impl Leader {
             Role::Leader => node == cx.me || self.watch.standbys(cx).contains(&node),
             _ => self.proxies.delay(node, cx) != Delay::Down,
         };
-        let holds_shard = |node| self.checkpoints.keeps_up(node, next, cx);
+        let holds_shard = |node| self.checkpoints.keeps_up(node, next, cx) && !is_left_out(node);
         let wins_dispute = |node| self.checkpoints.wins_dispute(node, next, cx);
         let is_settled = |node| self.checkpoints.is_settled(node, cx);
         let health = vet::Health {

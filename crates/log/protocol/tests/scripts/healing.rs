@@ -44,6 +44,32 @@ fn a_repair_pauses_the_log_once_and_for_longer_only_after_a_wait() {
 }
 
 #[test]
+fn a_removal_that_needs_the_copy_of_a_hung_disk_does_not_pause_the_log() {
+    let mut c = Cluster::new(Shape { replicas: 3, ..MAJORITY });
+    let (old, successor) = (c.id("r1"), c.id("r3"));
+    c.commit("x");
+    // `r2` saves no more, and the log is trimmed no further than it has saved.
+    c.checkpoint("r2");
+    c.save_at_once("r3");
+    c.crash("r1");
+    c.reconfigure(|next| {
+        next.healing.delays = Some(HealingDelays::DEFAULT);
+        next.healing.successors.insert(old, successor);
+    })
+    .unwrap();
+    for turn in 0..400 {
+        let tag = c.write("y");
+        c.run_ms(100);
+        assert!(turn < 50 || c.reply(tag).is_some(), "write {turn} had to wait");
+    }
+    assert!(c.host("l1").cx.membership.nodes.contains_key(&old));
+
+    c.save_at_once("r2");
+    c.run_ms(10_000);
+    assert!(!c.host("l1").cx.membership.nodes.contains_key(&old));
+}
+
+#[test]
 fn a_repair_does_not_spend_its_pause_while_copying_is_slow_for_a_moment() {
     let mut c = losing_an_acceptor();
     c.hold("a4 > l Inherited");

@@ -151,6 +151,9 @@ impl Leader {
     fn attempt_first_repair(&mut self, delays: HealingDelays, cx: &mut Context) {
         let now = cx.membership.clone();
         let (mut first, mut obstacles) = (None, Vec::new());
+        // A replica that saves nothing holds back trimming, and so seems to keep up. A change that needs its
+        // copy would pause the log in vain, at every attempt.
+        let is_lagging = |replica| self.healer.roll.is_lagging(replica);
         for proposal in self.healer.proposals(&now, delays) {
             match proposal {
                 Err(obstacle) => obstacles.push(obstacle),
@@ -161,7 +164,7 @@ impl Leader {
                     obstacles.push(format!("{name} is not removed: the shard's replicas differ"));
                 }
                 Ok(Repair::Remove(old)) if !self.has_settled_successor(old, cx) => {}
-                Ok(repair) => match self.vet(&repair.after(&now), cx) {
+                Ok(repair) => match self.vet(&repair.after(&now), is_lagging, cx) {
                     Ok(copies) => first = Some((repair, copies)),
                     Err(why) => {
                         obstacles.push(format!("{} must wait: {why}", repair.describe(&now)))
