@@ -167,6 +167,29 @@ fn the_last_save_is_not_durable_until_there_is_room_for_its_copy() {
 }
 
 #[test]
+fn a_save_whose_sync_failed_is_not_taken_for_damage_while_it_waits_for_room() {
+    for seed in 0..50 {
+        let fs = MemFs::new();
+        fs.make_harsh(seed);
+        let (mut journal, _) = open(&fs, 0).unwrap();
+        journal.append(LOG, &slots(1..=3)).unwrap();
+        fs.fail_sync_after(Some(0));
+        journal.append(LOG, &slots(4..=8)).unwrap_err();
+
+        fs.set_capacity(Some(fs.used_bytes()));
+        let (mut journal, replayed) = open(&fs, 0).unwrap();
+        assert_eq!((replayed, journal.durable()), (8, Slot(3)));
+        assert_eq!(journal.verify_after(Slot(0), u64::MAX).unwrap(), None);
+        assert!(!journal.is_damaged());
+
+        fs.set_capacity(None);
+        journal.append(LOG, &slots(9..=10)).unwrap();
+        assert_eq!(journal.verify_after(Slot(0), 1).unwrap(), Some(Slot(1)));
+        assert_eq!(journal.durable(), Slot(10));
+    }
+}
+
+#[test]
 fn restarts_do_not_pile_up_copies() {
     let fs = MemFs::new();
     open(&fs, 0).unwrap().0.append(LOG, &slots(1..=3)).unwrap();

@@ -418,9 +418,12 @@ impl<F: Fs> Journal<F> {
         mut after: Slot,
         mut max_bytes: u64,
     ) -> io::Result<Option<Slot>> {
+        // Only the cache may have a save that awaits its copy, and a check would evict it.
+        let in_doubt = self.uncopied.first().map_or(Slot::MAX, |&(slot, _)| slot);
         while max_bytes > 0 {
             let is_left = |it: &Segment| {
-                it.last > self.manifest_slot && it.last_sound() > after.max(it.first().previous())
+                (self.manifest_slot.next()..in_doubt).contains(&it.last)
+                    && it.last_sound() > after.max(it.first().previous())
             };
             let Some(index) = self.segments.iter().position(is_left) else { return Ok(None) };
             after = after.max(self.segments[index].first().previous());
