@@ -11,6 +11,7 @@ from collections import defaultdict
 from dataclasses import replace
 
 from archives import check_archives
+from bulk import check_blobs
 from faults import NORMAL_SECONDS
 from feed_check import check_feed, check_library_watch
 from forged_batches import check_forged_batches
@@ -324,7 +325,7 @@ CHECKS = [check_order, check_registers, check_names, check_shuttles, check_once,
           check_refused_repeats, check_reads_are_never_in_doubt, check_timeouts, check_library_watch,
           check_imports, check_restores, check_withdrawn_keys, check_forgeries, check_library_leases, check_recoveries,
           check_forged_batches, check_salvages, check_closed_imports, check_watched_imports, check_altered_memory,
-          check_scans, check_archives]
+          check_scans, check_archives, check_blobs]
 
 
 def violations(history):

@@ -48,6 +48,7 @@ SAFETY = {
     "every dead file": "D110",
     "pages of a scan": "B3 D112",
     "rollbacks": "D114",
+    "data is intact": "B1 D115",
 }
 # Time that was lost, with the bugs that are known to cause it. It counts as known only while the known issues list one of them.
 OUTAGES = {

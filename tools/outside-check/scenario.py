@@ -4,13 +4,14 @@ import contextlib
 import functools
 import json
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import restores
 import tenant
 from archives import Archive
 from buckets import BucketFaults
+from bulk import BulkFaults, start_blobs
 from cluster import MIXED_SETTINGS, Cluster, bring_up, prepare_network
 from disks import Ext4Disk, MemoryDisk
 from edge_faults import EdgeFaults
@@ -25,7 +26,6 @@ from salvages import UNEVEN_WORKS, SalvageFaults
 from scans import Scanners
 from servers import ServerCluster, ServerFaults
 from storage import Storage
-from tree_faults import TreeFaults
 from upgrades import UpgradeFaults
 
 WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
@@ -34,6 +34,11 @@ OPERATOR_FAULTS = ["change_ttl", "format_again", "formatted_quorum", "race_order
 TREE_FAULTS = ["kill_shard_in_transfer", "freeze_shard_in_transfer"] * 2 + ["kill_all_in_transfer", "freeze_planner"]
 HOST_FAULTS = ["kill_sidecars", "freeze_sidecars", "cut_off_sidecars", "stutter", "hedge_to_laggard"] * 2
 STRESS_COUNTERS = ["splits", "merges", "transfers", "slots_on_the_short_path"]
+BULK_FAULTS = ["stall_proxies", "stall_proxies_and_leader", "race_for_escrow"] * 2
+MAILBOX_FAULTS = ["stall_sidecars", "stall_sidecars", "kill_neighbours", "kill_sidecars", "freeze_sidecars", "stick_some_batchers"]
+BULK_COUNTERS = ["mailboxes_in_use", "compressed_slots"]
+# A sidecar takes requests from its mailboxes only while over 128 clients keep it busy.
+BULK_CONNECTIONS = 600
 RESUME_FAULTS = ["resume_again_and_again", "resume_on_recent_image", "restored_with_memory", "vouched_machine_is_restored",
                  "moved_folder_starts_twice", "moved_folder_is_vouched_for", "vouched_folder_starts_twice"]
 AIMED_FAULTS = ["replaced_host_wakes", "old_files", "foreign_files"] * 2 + [
@@ -48,7 +53,7 @@ JUDGED_BACKUPS = 12
 AIMED_SETTINGS = {"journal_floor_kib": [16, 64]}
 
 
-class AllFaults(ResumeFaults, EdgeFaults, MemoryFaults, ImportFaults, BatchFaults, BucketFaults, SalvageFaults, TreeFaults, UpgradeFaults):
+class AllFaults(ResumeFaults, EdgeFaults, MemoryFaults, ImportFaults, BatchFaults, BucketFaults, SalvageFaults, BulkFaults, UpgradeFaults):
     pass
 
 
@@ -74,6 +79,7 @@ class Layout:
     salvages: bool = False  # One more backup is taken from the replicas alone, after the run.
     servers: bool = False  # There are three machines, and the members of each share a process.
     archives: bool = False  # An archiver runs, a client rolls back, and some moments are restored.
+    blobs: bool = False  # The clients of bulk.py take part.
 
 
 def aimed(flags, extra_faults=(), **more):
@@ -103,6 +109,12 @@ LAYOUTS = {
                               own_hosts=True, servers=True),
     "servers": Layout("--servers 3 --lanes 2 --tls", ["replace_member", "kill_all_in_transfer", "freeze_planner"], length=2, auto_split="stress",
                       counters=["splits", "merges", "slots_on_the_short_path"], servers=True, archives=True),
+    "upgrade-sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", ["stall_proxies", *MAILBOX_FAULTS], length=2, old_release=True,
+                               rolls=True, own_hosts=True, blobs=True, counters=BULK_COUNTERS),
+    "bulk-servers": Layout("--servers 3 --sidecars 2 --lanes 2", BULK_FAULTS + MAILBOX_FAULTS, length=2, auto_split="stress",
+                           counters=BULK_COUNTERS, servers=True, archives=True, blobs=True),
+    "bulk": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", [*BULK_FAULTS, *MAILBOX_FAULTS, "list_on_full_log", "list_on_full_log"], length=2,
+                   auto_split="stress", own_disks=True, own_hosts=True, blobs=True, counters=[*BULK_COUNTERS, "lists_on_a_full_log"]),
     "archive": Layout("--lanes 2 --shards 2", archives=True),
     "spread": Layout("--lanes 2 --shards 3", TREE_FAULTS, length=2, auto_split="stress", counters=STRESS_COUNTERS),
     "sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", TREE_FAULTS + HOST_FAULTS, length=2, auto_split="stress",
@@ -175,13 +187,15 @@ def run(options):
             Storage(recording.clients).start()
         if not layout.old_release:
             Scanners(recording.clients, cluster.program).start()
+        if layout.blobs:  # In an upgrade, these are the clients of this release.
+            start_blobs(recording.clients, replace(cluster.program, binary=options.gridlog))
         if archive := Archive(recording.clients, folder / "archive") if layout.archives else None:
             cleanup.callback(archive.close)
         greedy = tenant.GreedyTenant(cluster, recording) if layout.greedy_tenant else None
         if layout.is_aimed:
             start_importing(recording, gateway)
         library = start_libraries(recording, gateway, cleanup) if gateway and layout.is_aimed else None
-        bench = load.start(options.rate * layout.weight, seconds)
+        bench = load.start(options.rate * layout.weight, seconds, BULK_CONNECTIONS if layout.blobs else 8, options.threads)
         cleanup.callback(bench.kill)
         cluster.wait_until_whole(30)
         faults = kind_of_faults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * bool(disks), gateway)
@@ -202,6 +216,8 @@ def run(options):
             faults.take_backup()
         if greedy:
             greedy.finish()
+        if layout.blobs and is_whole:
+            faults.count_shortcuts()
         recording.finish()
         moments = archive.finish() if archive else []
         if library:

@@ -16,9 +16,9 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from bulk import BulkFaults
 from cluster import FIRST_UID, OWN_HOSTS_PORT, Cluster
 from history import grouped
-from tree_faults import TreeFaults
 from upgrades import UpgradeFaults
 
 # The healer has then had time to act.
@@ -47,7 +47,7 @@ class ServerCluster(Cluster):
         nodes = super().look()
         if not self.servers:
             machine = lambda name: nodes[name]["address"].split(":")[0] if self.earlier_releases else nodes[name]["pid"]
-            self.servers = list(grouped(nodes, machine).values())
+            self.servers = list(grouped([name for name in nodes if name not in self.named("sidecar")], machine).values())
             assert len(self.servers) == 3, self.servers
         return nodes
 
@@ -108,7 +108,7 @@ class ServerCluster(Cluster):
         return super().last_words(self.logs[name])
 
 
-class ServerFaults(TreeFaults, UpgradeFaults):
+class ServerFaults(BulkFaults, UpgradeFaults):
     bucket = None
 
     def deck(self) -> list[Callable[[], None]]:
