@@ -21,6 +21,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Log time](log-time.md), and three ways in which a lease could have been shortened
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
 - [Three large servers](servers.md): several members in one process, the beat, pinning, and what slow requests wait for
+- [Holding a rate for ten minutes](holding-the-rate.md): the shared disk, slower checkpoints, each pause turned off, and a dead server
 - [Fewer bytes in the log](fewer-bytes-in-the-log.md): what a write logs, and compressing each slot
 - [The figures after the first speed work](figures-after-the-first-speed-work.md)
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures
@@ -33,6 +34,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Cases that checked nothing](cases-that-checked-nothing.md), since they passed on either verdict
 - [A slow slot is not a hole](slow-is-not-lost.md): two storms of elections
 - [Going round slow machines](slow-machines.md): spare proxy leaders paid, and second answers mostly did not
+- [Deposits](deposits.md): a slot only once a write quorum has the payload, and fewer packets
 - [Hosts that stall](stalling-hosts.md): windows that allow for stalls, late votes to the leader, and one lap of handovers
 - [Batches size themselves by who must receive them](fan-in.md)
 - [Growth to a thousand nodes](growth.md): the simulated baseline, and the first steps
@@ -125,6 +127,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [What format 5 and its fixes cost](cost-of-format-5.md)
 - [What format 6 and its fixes cost](cost-of-format-6.md)
 - [A write at a third of its cost](a-write-at-a-third.md): the store's one path, why it has no plans, and what stands in the way
+- [Waiting for memory](waiting-for-memory.md): why the store's gains did not show in a cluster: split huge pages and missing hints
 - [Cheaper checks of memory](cheaper-checks-of-memory.md): a check for each entry, and quicker audits and checkpoints
 - [Cheaper transactions](cheaper-transactions.md): short votes, the lock table, early votes, and what still costs
 - [Fewer packets and wake-ups](fewer-packets.md): corking, pauses that follow the load, what limits production settings, and naps that gained nothing

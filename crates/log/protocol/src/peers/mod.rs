@@ -178,7 +178,8 @@ impl Pool {
             self.own_lateness.add(late);
             self.own_stalls.add(late, cx);
         }
-        if doubtful && !cx.is_crowded() {
+        // Among many peers one is nearly always late, and all would be pinged as if the pool were in use.
+        if doubtful && !cx.is_crowded() && self.peers.len() <= FEW_LINKS {
             self.next_ping = cx.now;
         }
         self.next_ping = self.next_ping.min(self.last_ping + period);
@@ -604,6 +605,17 @@ impl Pool {
     pub(crate) fn next_in_turn(&mut self) -> NodeId {
         self.turn += 1;
         self.peers[self.turn % self.peers.len()].id
+    }
+
+    /// The proxy for new work, from among the `active`. A node that [beats](crate::Beat) shares a process with
+    /// the one in its zone, which saves a hop. It makes no idle proxy active, since each one's stall holds up the log.
+    pub fn pick_proxy(&mut self, active: &[NodeId], cx: &Context) -> NodeId {
+        let is_usable =
+            |it: &NodeId| cx.beat.is_on() && active.contains(it) && self.keeps_up(*it, cx);
+        match self.in_own_zone.iter().copied().find(is_usable) {
+            Some(own) => self.pick_preferring(&[own], cx),
+            None => self.pick_preferring(active, cx),
+        }
     }
 
     /// As [`pick`](Self::pick), but only from the `preferred` for as long as any of them keeps up.

@@ -12,12 +12,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::quality::FixedState;
 use gridlog_machine::cache::fetch_line;
+use smallvec::SmallVec;
 
 use super::{DirectoryId, Store};
+use crate::lines::{Line, line_of};
 
 const WAYS: usize = 4;
-/// A larger table starts afresh when it must grow, since copying it would be a pause.
-const MOST_COPIED_BUCKETS: usize = 1 << 17;
 /// A directory that is deeper than this gets a hint only when it is used.
 const MOST_LEVELS: usize = 32;
 /// How many hints have their cache misses overlapped.
@@ -71,9 +71,10 @@ impl Hints {
         (hint != 0 && (hint as u32 as usize) < directories).then_some(DirectoryId(hint as u32))
     }
 
-    #[inline]
-    pub fn prefetch(&self, path: PathHash) {
-        self.bucket(path).into_iter().for_each(|bucket| fetch_line(bucket));
+    /// What [`guess`](Self::guess) will read.
+    #[inline(always)]
+    pub fn line(&self, path: PathHash) -> Line {
+        self.bucket(path).map_or(line_of(self), line_of)
     }
 
     pub fn remember(&self, path: PathHash, directory: DirectoryId, directories: usize) {
@@ -88,14 +89,20 @@ impl Hints {
     }
 
     pub fn make_room(&mut self, directories: usize) {
-        if self.0.get().is_none_or(|buckets| buckets.len() >= buckets_for(directories)) {
-            return;
-        }
-        let old = self.0.take().filter(|old| old.len() <= MOST_COPIED_BUCKETS).unwrap_or_default();
-        let hints = old.iter().flat_map(|bucket| bucket.0.iter().rev());
-        for hint in hints.map(|hint| hint.load(Relaxed)).filter(|&hint| hint != 0) {
-            self.remember(PathHash(hint), DirectoryId(hint as u32), directories);
-        }
+        let count = buckets_for(directories);
+        let Some(old) = self.0.get_mut().filter(|old| old.len() < count) else { return };
+        // Each new bucket takes its hints from one old bucket, so this is one pass in order.
+        let halvings = (count / old.len()).ilog2();
+        let bucket_at = |index: usize| {
+            let (mut kept, mut ways) = ([0; WAYS + 1], 0);
+            for hint in old[index >> halvings].0.iter().map(|hint| hint.load(Relaxed)) {
+                let belongs = PathHash(hint).index(count) == index;
+                kept[ways] = if belongs { hint } else { 0 };
+                ways += usize::from(belongs);
+            }
+            Bucket(std::array::from_fn(|way| kept[way].into()))
+        };
+        *old = (0..count).map(bucket_at).collect();
     }
 
     /// Drops the hints at places that the table of directories no longer has. If most of the table
@@ -116,12 +123,19 @@ impl Hints {
 }
 
 impl Store {
-    /// For a store that has just been restored, in which siblings are neighbours and no place is
-    /// free. Without a hint nothing can be prefetched, and a replay comes to most directories once.
+    /// For a store that has just been restored, in which no place is free.
     pub(super) fn hint_at_every_directory(&self) {
+        self.hint_at((1..self.directories.len() as u32).map(DirectoryId));
+    }
+
+    /// For directories that have just got their paths. It is quickest if siblings are neighbours.
+    ///
+    /// Without a hint nothing can be prefetched, and most directories of a large tree are used rarely.
+    #[inline(never)]
+    pub(super) fn hint_at(&self, directories: impl IntoIterator<Item = DirectoryId>) {
         let count = self.directories.len();
         let (mut parent, mut path) = (DirectoryId::ROOT, Some(Vec::new()));
-        let mut hints = (1..count as u32).map(DirectoryId).filter_map(|id| {
+        let mut hints = directories.into_iter().filter_map(|id| {
             let directory = self.directory(id);
             if directory.parent != parent {
                 (parent, path) = (directory.parent, self.path_of(directory.parent, MOST_LEVELS));
@@ -131,10 +145,10 @@ impl Store {
             push_name(path, directory.name());
             let hash = PathHash::of(path);
             path.truncate(above);
-            self.hints.prefetch(hash);
+            fetch_line(self.hints.line(hash));
             Some((hash, id))
         });
-        let mut group = Vec::with_capacity(GROUP);
+        let mut group = SmallVec::<[_; GROUP]>::new();
         while let Some(first) = hints.next() {
             group.extend(std::iter::once(first).chain(hints.by_ref().take(GROUP - 1)));
             group.drain(..).for_each(|(hash, id)| self.hints.remember(hash, id, count));
@@ -164,8 +178,24 @@ fn buckets_for(directories: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::Error;
+    use crate::api::{Error, Kind};
     use crate::path::Path;
+    use crate::store::Record;
+
+    #[test]
+    fn nearly_every_directory_has_a_hint_before_it_is_used_and_after_the_table_has_grown() {
+        let (mut store, volume) = (Store::new(), "/v".to_owned());
+        let paths =
+            Vec::from_iter([volume].into_iter().chain((0..5000).map(|it| format!("/v/{it}"))));
+        for (id, path) in (1..).zip(&paths) {
+            let place = store.locate(Path::of_stored(path)).unwrap();
+            store.set(&place, Some(&Record::blank(Kind::Directory, id)));
+        }
+        let is_hinted = |it: &&String| {
+            store.hinted(PathHash::of(it.as_bytes()), Path::of_stored(it), it.len()).is_some()
+        };
+        assert!(paths.iter().filter(is_hinted).count() > paths.len() * 9 / 10);
+    }
 
     #[test]
     fn a_hint_that_has_come_to_lead_beyond_the_table_is_passed_over() {
