@@ -14,6 +14,7 @@ import re
 import signal
 import time
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -106,6 +107,8 @@ def pages_of(pid: int) -> Iterator[bytes]:
 
 
 class BulkFaults(TreeFaults):
+    this_release: str
+
     def count_shortcuts(self) -> None:
         """No counter shows mailboxes or compression, so this looks at the sidecars' memory and the acceptors' files."""
         cluster = self.cluster
@@ -188,7 +191,8 @@ class BulkFaults(TreeFaults):
             cluster.disks[name].make_room()
 
     def import_at_once(self, volume: str, listings: list[Path], fault: Callable[[], None]) -> list[bool]:
-        commands = [self.cluster.program.spawn("import", listing, "--into", volume, "--timeout", RECOVERY_SECONDS) for listing in listings]
+        program = replace(self.cluster.program, binary=self.this_release)
+        commands = [program.spawn("import", listing, "--into", volume, "--timeout", RECOVERY_SECONDS) for listing in listings]
         time.sleep(random.uniform(0, 0.2))
         fault()
         self.say("the imports said", sorted({"".join(command.communicate())[-200:] for command in commands}))

@@ -36,7 +36,7 @@ HOST_FAULTS = ["kill_sidecars", "freeze_sidecars", "cut_off_sidecars", "stutter"
 STRESS_COUNTERS = ["splits", "merges", "transfers", "slots_on_the_short_path"]
 BULK_FAULTS = ["stall_proxies", "stall_proxies_and_leader", "race_for_escrow"] * 2
 MAILBOX_FAULTS = ["stall_sidecars", "stall_sidecars", "kill_neighbours", "kill_sidecars", "freeze_sidecars", "stick_some_batchers"]
-BULK_COUNTERS = ["mailboxes_in_use", "compressed_slots"]
+BULK_COUNTERS = ["mailboxes_in_use", "compressed_slots", "payloads_deposited"]
 # A sidecar takes requests from its mailboxes only while over 128 clients keep it busy.
 BULK_CONNECTIONS = 600
 RESUME_FAULTS = ["resume_again_and_again", "resume_on_recent_image", "restored_with_memory", "vouched_machine_is_restored",
@@ -109,8 +109,8 @@ LAYOUTS = {
                               own_hosts=True, servers=True),
     "servers": Layout("--servers 3 --lanes 2 --tls", ["replace_member", "kill_all_in_transfer", "freeze_planner"], length=2, auto_split="stress",
                       counters=["splits", "merges", "slots_on_the_short_path"], servers=True, archives=True),
-    "upgrade-sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", ["stall_proxies", *MAILBOX_FAULTS], length=2, old_release=True,
-                               rolls=True, own_hosts=True, blobs=True, counters=BULK_COUNTERS),
+    "upgrade-sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", BULK_FAULTS + MAILBOX_FAULTS, length=2,
+                               old_release=True, rolls=True, own_hosts=True, blobs=True, counters=BULK_COUNTERS),
     "bulk-servers": Layout("--servers 3 --sidecars 2 --lanes 2", BULK_FAULTS + MAILBOX_FAULTS, length=2, auto_split="stress",
                            counters=BULK_COUNTERS, servers=True, archives=True, blobs=True),
     "bulk": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", [*BULK_FAULTS, *MAILBOX_FAULTS, "list_on_full_log", "list_on_full_log"], length=2,
@@ -183,7 +183,7 @@ def run(options):
                               is_one_shard=layout.servers)
         if layout.auto_split:
             cluster.program.run("settings", "set", "auto-split", layout.auto_split).check_returncode()
-        if layout.auto_split and not layout.old_release:
+        if layout.rolls or layout.auto_split and not layout.old_release:
             Storage(recording.clients).start()
         if not layout.old_release:
             Scanners(recording.clients, cluster.program).start()
@@ -199,7 +199,7 @@ def run(options):
         cleanup.callback(bench.kill)
         cluster.wait_until_whole(30)
         faults = kind_of_faults(cluster, recording, load, layout.extra_faults + ["fill_acceptors", "fill_replicas"] * bool(disks), gateway)
-        faults.steals_server_keys, faults.greedy = options.steal_server_keys, greedy
+        faults.steals_server_keys, faults.greedy, faults.this_release = options.steal_server_keys, greedy, options.gridlog
         if greedy:
             greedy.reach_limits(60)
         if layout.upgrades:
