@@ -39,6 +39,8 @@ MAILBOX_FAULTS = ["stall_sidecars", "stall_sidecars", "kill_neighbours", "kill_s
 BULK_COUNTERS = ["mailboxes_in_use", "compressed_slots", "payloads_deposited"]
 # A sidecar takes requests from its mailboxes only while over 128 clients keep it busy.
 BULK_CONNECTIONS = 600
+# One watcher of `/` keeps up with this much load. Beyond it, only two of the recorded volumes are watched.
+MOST_WATCHED_RATE = 20_000
 RESUME_FAULTS = ["resume_again_and_again", "resume_on_recent_image", "restored_with_memory", "vouched_machine_is_restored",
                  "moved_folder_starts_twice", "moved_folder_is_vouched_for", "vouched_folder_starts_twice"]
 AIMED_FAULTS = ["replaced_host_wakes", "old_files", "foreign_files"] * 2 + [
@@ -110,11 +112,11 @@ LAYOUTS = {
     "servers": Layout("--servers 3 --lanes 2 --tls", ["replace_member", "kill_all_in_transfer", "freeze_planner"], length=2, auto_split="stress",
                       counters=["splits", "merges", "slots_on_the_short_path"], servers=True, archives=True),
     "upgrade-sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", BULK_FAULTS + MAILBOX_FAULTS, length=2,
-                               old_release=True, rolls=True, own_hosts=True, blobs=True, counters=BULK_COUNTERS),
+                               old_release=True, rolls=True, own_hosts=True, blobs=True, weight=10, counters=BULK_COUNTERS),
     "bulk-servers": Layout("--servers 3 --sidecars 2 --lanes 2", BULK_FAULTS + MAILBOX_FAULTS, length=2, auto_split="stress",
-                           counters=BULK_COUNTERS, servers=True, archives=True, blobs=True),
+                           counters=BULK_COUNTERS, servers=True, archives=True, blobs=True, weight=10),
     "bulk": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", [*BULK_FAULTS, *MAILBOX_FAULTS, "list_on_full_log", "list_on_full_log"], length=2,
-                   auto_split="stress", own_disks=True, own_hosts=True, blobs=True, counters=[*BULK_COUNTERS, "lists_on_a_full_log"]),
+                   auto_split="stress", own_disks=True, own_hosts=True, blobs=True, weight=10, counters=[*BULK_COUNTERS, "lists_on_a_full_log"]),
     "archive": Layout("--lanes 2 --shards 2", archives=True),
     "spread": Layout("--lanes 2 --shards 3", TREE_FAULTS, length=2, auto_split="stress", counters=STRESS_COUNTERS),
     "sidecars": Layout("--lanes 2 --shards 2 --proxies 3 --sidecars 2 --tls", TREE_FAULTS + HOST_FAULTS, length=2, auto_split="stress",
@@ -178,7 +180,7 @@ def run(options):
         gateway = open_gateway(cluster, cleanup) if layout.gateway or layout.is_aimed else None
         # A flood offers more writes than one watcher can read, and the documents say that it may be trimmed.
         # Changes that are watched are part of the snapshots, which would then grow too fast for frequent checkpoints.
-        watch_all = "flood" not in layout.extra_faults and not layout.greedy_tenant and not layout.is_aimed
+        watch_all = "flood" not in layout.extra_faults and not layout.greedy_tenant and not layout.is_aimed and options.rate * layout.weight <= MOST_WATCHED_RATE
         recording = Recording(cluster.program, f"{folder}.jsonl", watch_all, gateway if layout.gateway else None, is_tree=bool(layout.auto_split),
                               is_one_shard=layout.servers)
         if layout.auto_split:
