@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlog_protocol::access::{Credentials, Rights};
-use gridlog_protocol::peers::OUT_OF_REACH;
+use gridlog_protocol::peers::Delay;
 use gridlog_protocol::wire::frontend::{Refusal, Request};
 use gridlog_protocol::wire::grant::{Grant, Unfinished, Usage};
 use gridlog_protocol::wire::message::{Message, ToBatcher, ToProxy, ToReplica};
@@ -55,14 +55,14 @@ fn grant(c: &mut Cluster, replica: &str, writes: usize) {
 
 fn pong(c: &mut Cluster, replica: &str, backlog: Duration, out_of_reach: &[&str], grant: Grant) {
     let (role, sent, over_budget) = (Role::Replica, c.host("b1").cx.now, Vec::new());
-    let distant = out_of_reach.iter().map(|name| (c.id(name), OUT_OF_REACH)).collect();
+    let distant = out_of_reach.iter().map(|name| (c.id(name), Delay::CutOff)).collect();
     let pong = ToBatcher::Pong {
         unfinished: Unfinished { common: backlog, ..Default::default() },
         role,
         sent,
-        backlog,
+        backlog: Delay::Up(backlog),
         over_budget,
-        onward: Duration::ZERO,
+        onward: Delay::ZERO,
         distant,
         grant,
         room_bytes: None,
@@ -277,9 +277,9 @@ fn what_a_node_grants_as_a_proxy_leader_does_not_replace_what_it_grants_as_a_rep
         unfinished: Default::default(),
         role: Role::Proxy,
         sent: c.host("b1").cx.now,
-        backlog: Duration::ZERO,
+        backlog: Delay::ZERO,
         over_budget: Vec::new(),
-        onward: Duration::ZERO,
+        onward: Delay::ZERO,
         distant: Vec::new(),
         grant: grant_of(1000),
         room_bytes: None,
@@ -456,15 +456,18 @@ fn a_tenant_whose_votes_are_large_gets_a_smaller_window_of_the_log() {
 }
 
 #[test]
-fn a_nodes_own_work_gets_a_smaller_window_of_the_log_than_a_tenants() {
-    let mut c = cluster(1);
-    c.lose("b > p1 Ping");
-    let node = Principal::of_node(1);
-    for _ in 0..10 {
-        windows_of_the_log(&mut c, [node, QUIET]);
-    }
-    let [node, quiet] = windows_of_the_log(&mut c, [node, QUIET]);
-    assert!(node * 2 < quiet, "{node:?} and {quiet:?}");
+fn a_nodes_own_work_gets_the_same_window_of_the_log_as_a_tenants() {
+    let last_windows = |first: Principal| {
+        let mut c = cluster(1);
+        c.lose("b > p1 Ping");
+        for _ in 0..10 {
+            windows_of_the_log(&mut c, [first, QUIET]);
+        }
+        windows_of_the_log(&mut c, [first, QUIET])
+    };
+    let [node, quiet] = last_windows(Principal::of_node(1));
+    assert!(node == quiet && node > Cost::ZERO, "{node:?} and {quiet:?}");
+    assert_eq!([node, quiet], last_windows(NOISY), "a tenant in its place gets another window");
 }
 
 #[test]
@@ -581,9 +584,9 @@ fn a_flood_that_waits_for_a_shard_is_reported_to_the_log_too_if_that_is_full() {
         unfinished: Default::default(),
         role: Role::Proxy,
         sent: c.host("b1").cx.now,
-        backlog: Duration::ZERO,
+        backlog: Delay::ZERO,
         over_budget: Vec::new(),
-        onward: Duration::ZERO,
+        onward: Delay::ZERO,
         distant: Vec::new(),
         room_bytes: None,
         grant: Grant {
@@ -615,9 +618,9 @@ fn writes_do_not_queue_for_another_second_when_their_overload_moves_from_the_sha
             unfinished: Default::default(),
             role: Role::Proxy,
             sent: c.host("b1").cx.now,
-            backlog: Duration::ZERO,
+            backlog: Delay::ZERO,
             over_budget: Vec::new(),
-            onward: Duration::ZERO,
+            onward: Delay::ZERO,
             distant: Vec::new(),
             room_bytes: None,
             grant: Grant { others: price::logged(1) * in_log, ..grant_of(0) },
