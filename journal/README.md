@@ -159,6 +159,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [An independent check, from outside](outside-check.md), and [which promises held in which run](checking-the-promises.md)
 - [The outside check of format 6](outside-check-of-format-6.md), and [a second one](second-outside-check-of-format-6.md)
 - [The outside check of servers, scans and the archive](outside-check-of-servers.md)
+- [The outside check of mailboxes, packed slots and deposits](outside-check-of-bulk.md)
 - [Checking `health` and the healer against the simulator](checking-health-and-spares.md)
 - [Checks without counted versions](checks-without-counted-versions.md): what each still catches
 - [A second reading of the tests that were changed](changed-tests.md)

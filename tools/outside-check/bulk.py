@@ -147,7 +147,7 @@ class BulkFaults(TreeFaults):
 
     def kill_neighbours(self) -> None:
         """Other clients of the sidecars stall and die with requests and answers in their mailboxes."""
-        benches = [self.load.start(2000, 30, connections=50) for _ in range(2)]
+        benches = [self.load.start(20_000, 30, connections=200) for _ in range(2)]
         linger()
         self.count_shortcuts()
         self.stall(benches)

@@ -219,7 +219,7 @@ def run(options):
         if greedy:
             greedy.finish()
         if layout.blobs and is_whole:
-            faults.count_shortcuts()
+            faults.kill_neighbours()  # In an upgrade the other load is of the earlier release, and may have ended.
         recording.finish()
         moments = archive.finish() if archive else []
         if library:
