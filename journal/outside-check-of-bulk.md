@@ -60,4 +60,4 @@ The last five rows ran two at a time.
 | `aimed-tls` | 5,000 | 3,900 | 108,286 | 52,021 | 24 | Every promise held |
 | `imports` | 5,000 | 4,900 | 83,283 | 38,758 | 25 | Every promise held |
 
-The servers were on the beat in both of their runs, which no earlier check had reached. In those two, 8 restores and 44 rollbacks were right. Another 15 attempts to roll back failed, which the check allows.
+The servers were on the beat in both of their runs, which no earlier check had reached. In those two, 8 restores and 44 rollbacks were right. Another 15 rollbacks said that files had gone for good. All were in the volume whose floor is sometimes only 2 or 3 s.
