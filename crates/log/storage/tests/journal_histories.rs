@@ -179,6 +179,7 @@ fn a_save_whose_sync_failed_is_not_taken_for_damage_while_it_waits_for_room() {
         fs.set_capacity(Some(fs.used_bytes()));
         let (mut journal, replayed) = open(&fs, 0).unwrap();
         assert_eq!((replayed, journal.durable()), (8, Slot(3)));
+        fs.drop_cache();
         assert_eq!(journal.verify_after(Slot(0), u64::MAX).unwrap(), None);
         assert!(!journal.is_damaged());
 
