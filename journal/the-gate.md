@@ -167,7 +167,7 @@ Nine runs then moved nothing. That is weak proof, since those imports took 5 to 
 | --- | --- |
 | `replicas_give_a_backup_at_new_addresses`, in 5 of 107 runs | [A replica that was started for the backup wrote a checkpoint past the common slot](bugs/restart-spoils-the-common-slot.md). We suspected the new pace of checkpoints, but a build from before it failed too, in 1 of 12 |
 | `stopping_a_host_or_zone_does_what_health_has_said`, in seed 18 | [The healer kept pausing the log for a removal that could not succeed](bugs/healer-pauses-for-a-hung-disk.md). We suspected the new limit on a lagging shard's writes, but the trace showed a leader that gave out no slots |
-| `a_healer_breaks_no_promise_among_relays_and_home_replicas`, in seed 30, after those two fixes had changed its course | A sync failed, and the replica restarted on a full disk, so it could not [copy its last save](bugs/failed-sync-is-forgotten.md). The scrubber evicted that save from the cache, and reported damage in slots that had never counted as durable. It now passes over that one segment until the copy is made |
+| `a_healer_breaks_no_promise_among_relays_and_home_replicas`, in seed 30, after those two fixes had changed its course | A sync failed, and the replica restarted on a full disk, so it could not [copy its last save](bugs/failed-sync-is-forgotten.md). The cache dropped that save, and the scrubber reported damage in slots that had never counted as durable. It now passes over that one segment until the copy is made. A peer that asks for those slots can still raise the same alarm |
 | `former-sidecars-fill-the-membership`, once | It reached its limit of 600 s while still making progress, on a machine whose load was over 100. Not traced further |
 | `a_nodes_own_work_gets_a_smaller_window_of_the_log_than_a_tenants` | [The rule that it tested had been removed on purpose](changed-tests.md#the-planner-has-a-tenants-share) |
 
