@@ -24,7 +24,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Holding a rate for ten minutes](holding-the-rate.md): the shared disk, slower checkpoints, each pause turned off, and a dead server
 - [Commits that find nothing in the cache](cold-commits.md), and why a rename still takes two trips
 - [Fewer bytes in the log](fewer-bytes-in-the-log.md): what a write logs, and compressing each slot
-- [The figures after the first speed work](figures-after-the-first-speed-work.md)
+- The figures after [the first speed work](figures-after-the-first-speed-work.md), and after [the second](figures-after-the-second-speed-work.md)
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures
 - [Which test carries out each remedy](remedies-of-health.md) that `gridlog health` names
 - [Cut links](cut-links.md): falling back from the short path, and a leader that gives way
