@@ -61,3 +61,24 @@ The last five rows ran two at a time.
 | `imports` | 5,000 | 4,900 | 83,283 | 38,758 | 25 | Every promise held |
 
 The servers were on the beat in both of their runs, which no earlier check had reached. In those two, 8 restores and 44 rollbacks were right. Another 15 rollbacks said that files had gone for good. All were in the volume whose floor is sometimes only 2 or 3 s.
+
+On the final build, `540786e7`, every promise held in each run. The highest rate was not measured again.
+
+| Layout | Cores | Load offered | Answered | Calls | Acknowledged writes | Faults |
+| --- | --- | --- | --- | --- | --- | --- |
+| `bulk-servers` | 9 | 300,000 | 242,000 | 132,542 | 63,046 | 24 |
+| `bulk` | 8 | 250,000 | 180,000 | 127,662 | 59,920 | 26 |
+| `upgrade-sidecars` | 8 | 200,000 | 141,000 | 124,436 | 58,468 | 45 |
+| `servers` | 4 | 100,000 | 79,000 | 102,273 | 49,182 | 33 |
+| `upgrade-servers` | 4 | 100,000 | 62,000 | 88,617 | 42,835 | 35 |
+| `archive` | 4 | 100,000 | 79,000 | 32,222 | 14,485 | 26 |
+| `salvage` | 4 | 20,000 | 15,000 | 48,825 | 19,081 | 10 |
+| `aimed-2x2` | 4 | 5,000 | 4,300 | 110,802 | 52,705 | 19 |
+| `resuming` | 3 | 5,000 | 2,700 | 74,272 | 35,284 | 14 |
+| All | | | | 841,651 | 395,006 | 232 |
+
+## Not covered
+
+- The other layouts were not run, nor were `interface`, `lifecycle`, `outages`, `streams` and `times`.
+- `bucket` was left out, because one of its steps runs `backup` without credentials, and this review gave every trial dummy ones. So no run used a bucket.
+- Nothing aims at [the limit on a lagging shard's writes](a-lagging-shard.md), or at a repair beside a replica whose disk hangs.
