@@ -21,3 +21,14 @@ The host withheld at most 0.4% of the CPU. No answer was wrong. Nobody read the 
 - **A fresh volume** at a million a second now has a writes' p99 of 11 to 14 ms, and moves nothing. The old build had 74 to 98 ms, and moved 600 MB.
 - **The frontends' gain includes the load generator's,** since it uses the client library. Its own part is about 5%.
 - `db916e27` did not run in its best known layout, so the ratios include what the settings gain.
+
+## Ten minutes
+
+Each ran once, with production settings and the metrics read every second. Nothing was refused or wrong. **Both missed the limit,** so neither build's highest rate for ten minutes is known.
+
+| | Rate | p99 of writes and reads, ms | Lost service, s | CPU withheld |
+| --- | --- | --- | --- | --- |
+| `627bd527`, on three servers | 1.8 million | 66, 55 | 1.8 | 0.04% |
+| `db916e27` | 0.95 million | 38, 18 | 0.1 | 0.5% |
+
+[Earlier runs](holding-the-rate.md) held 1.5 million for 600 s, and 0.75 million with `db916e27` for 483 s. So the new build's limit is between 1.5 and 1.8, and the old one's between 0.75 and 0.95, if hosts are alike.
