@@ -120,7 +120,7 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     start(&mut shell, 5);
     assert_no_file_seemed_damaged(&shell);
     let (version, draft) = (env!("CARGO_PKG_VERSION"), Draft::OURS);
-    let status = format!("log format 5, version {version}+format6.draft{draft}");
+    let status = format!("log format 5, version {version}");
     assert!(shell.run("status").contains(&status));
     assert_eq!(
         shell.run("--version"),

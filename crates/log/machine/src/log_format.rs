@@ -22,7 +22,7 @@ impl LogFormat {
     pub const V4: LogFormat = LogFormat(4);
     /// Release 0.3.
     pub const V5: LogFormat = LogFormat(5);
-    /// The release after 0.3. An older cluster reaches it at `gridlog upgrade finish`.
+    /// Release 0.4. An older cluster reaches it at `gridlog upgrade finish`.
     pub const V6: LogFormat = LogFormat(6);
     /// The format of new clusters.
     pub const LATEST: LogFormat = LogFormat::V6;
@@ -55,7 +55,7 @@ impl fmt::Display for LogFormat {
 pub struct Draft(pub u8);
 
 impl Draft {
-    /// Raise this with each change to what format 6 stores, sends or does, until it is released.
+    /// Release 0.4.0 has this draft, so it never changes. A change to format 6 needs a new format.
     pub const OURS: Draft = Draft(4);
 
     /// The draft in which this build writes `format`. Earlier formats have no drafts.
