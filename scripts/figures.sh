@@ -9,6 +9,7 @@
 #   LAYOUT   flags for `gridlog up`
 #   BENCH    more flags for `gridlog bench`
 #   CORES    the cores for the load, as in 15-31, to keep it off those of pinned lanes
+#   METRICS  if set, every node's metrics are read once a second
 #   TRIAL    the seconds of each trial in a search (default 5)
 #   REPORTS  a folder in which to keep the plots and JSON of each result
 # shellcheck disable=SC2086
@@ -34,6 +35,15 @@ start_for() {
     flags+=" --volumes $scratch/volumes"
   fi
   start_cluster $flags
+  [[ -z ${METRICS:-} ]] || read_metrics
+}
+
+read_metrics() {
+  local pages
+  pages=$(ask '.nodes[] | "http://\(.http)/metrics"')
+  curl -sSf $pages >/dev/null
+  while sleep 1; do curl -s $pages >/dev/null || true; done &
+  started+=($!)
 }
 
 # A wrong answer or differing replicas end the script.
@@ -111,6 +121,13 @@ spread() {
   trial "workloads/$1.toml" "$3" "$2" --warmup 0 "${@:5}"
   show "$1 at first" "$(last last_refusal); $(planned); $(bytes_a_file)"
   (($4 == 0)) || search "$1" "workloads/$1.toml" "${@:4}"
+}
+
+# spread_and_hold WORKLOAD SECONDS RATE SECONDS RATE: the same start, and then one long trial.
+spread_and_hold() {
+  spread "$1" "$2" "$3" 0
+  trial "workloads/$1.toml" "$5" "$4"
+  show "$1" "$(last lost); $(bytes_a_file); slow at $(last slow_spells)"
 }
 
 # spread_or_whole WORKLOAD SECONDS GUESS: the highest rate that holds with the planner paused, and the
@@ -307,12 +324,7 @@ ablation() {
 
 # secure GUESS: the number with TLS, while every node's metrics are read once a second.
 secure() {
-  start_for $mix --tls
-  local pages
-  pages=$(ask '.nodes[] | "http://\(.http)/metrics"')
-  curl -sSf $pages >/dev/null
-  while sleep 1; do curl -s $pages >/dev/null; done &
-  started+=($!)
+  METRICS=1 start_for $mix --tls
   search "tls and metrics" $mix "$1"
 }
 
@@ -508,6 +520,29 @@ reap() {
     + \" the slowest write beside them took \(max * 1000 | round) ms\"" "$scratch/answers"
 }
 
+# restore FILES: a backup of so many files is restored to three replicas, on all cores and on four.
+restore() {
+  local cores began
+  start_cluster --replicas 3
+  load $mix --files "$1"
+  "$gridlog" backup --to "$scratch/backup" >/dev/null
+  stop_cluster
+  for cores in "0-$(($(nproc) - 1))" 0-3; do
+    began=$EPOCHREALTIME
+    taskset -c "$cores" "$gridlog" restore --from "$scratch/backup" --dir "$cluster" --generation 1 --force &>/dev/null
+    jq -nr "\"$1 files restored on cores $cores in \(($EPOCHREALTIME - $began) * 100 | round / 100) s\""
+    stop_cluster
+  done
+}
+
+# streams COUNT WRITERS RATE...: so many streams, each with its writers and a follower, at each rate in turn.
+streams() {
+  start_cluster --machine stream ${LAYOUT:-}
+  for rate in "${@:3}"; do
+    "$gridlog" stream bench --streams "$1" --writers "$2" --rate "$rate" --seconds "${TRIAL:-5}"
+  done
+}
+
 # roll RATE SECONDS [WORKLOAD]: under load, a third of the nodes at a time get the program GRIDLOG_NEXT,
 # and then the upgrade is finished. By default it is what `tools/next-release/build.py --optimized` makes.
 roll() {
@@ -534,5 +569,6 @@ roll() {
 case ${1:-} in
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
   processes | library | churn | restarts | catch_up | move | spread | spread_or_whole | grow | dead_shard | crossing | large_renames | reap | roll) "$@" ;;
+  spread_and_hold | restore | streams) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
 esac
