@@ -27,7 +27,7 @@ start_for() {
   for name in node-{0,1,2}-0; do "$gridlog" format --name $name --data "$cluster/$name" &>/dev/null; done
   start_cluster
   read_metrics
-  load "workloads/$1.toml"
+  load "$1"
   for pid in $(ask '.nodes[].pid'); do
     taskset -acp "$CORES" "$pid" >/dev/null
     for thread in $(grep -l '^lane' /proc/"$pid"/task/*/comm | cut -d/ -f5); do taskset -cp $((${FIRST_CORE:-0} + core++)) "$thread" >/dev/null; done
