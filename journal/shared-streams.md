@@ -172,3 +172,19 @@ The second would bring batches to over 90,000 by arithmetic, which has not been 
 
 **Go** is unchanged. A stat allocates 364 bytes in five objects, and its profile is flat. Our guess is that calls move through the four streams in convoys, so that the stages' times add up.
 More streams would test that, and a mistake in the script lost the runs that tried them.
+
+## More streams gain nothing
+
+We tried that guess on 20 busy cores, with four rounds of 1.5 s in which the variants took turns. Thousands of stats a second from 4,096 goroutines:
+
+| Streams on a link | |
+| --- | --- |
+| 1 | 247, 199, 190, 132 |
+| 4, as shipped | 328, 230, 294, 206 |
+| 8 | 277, 231, 277, 212 |
+| 16 | 223, 203, 226, 192 |
+| 4, with 16,000 goroutines | 161, 137, 110, 121 |
+
+So the guess was wrong. More calls in flight halve the rate, which shows that the cost is in the goroutines and not in the waiting. In a profile, the collector takes 15%, mostly for scanning their stacks,
+and the scheduler and channels a fifth. Decoding the answer and encoding the request take about 12%, and nothing of our own takes over 2% by itself.
+A call that blocks its goroutine cannot avoid those costs, and a program that needs more can open a second process.
