@@ -193,7 +193,11 @@ def second_formats(t, folder):
 def old_folders_are_refused(t, folder, old_binary):
     with running(old_binary, folder, "--lanes", "1") as old:
         ask(old, "mkdir", path="/v")
-        t.holds(Program(t.binary, old.config).run("stat", "/v", "--timeout", 3).returncode != 0, "two wire versions talked")
+        talks = Program(t.binary, old.config).run("stat", "/v", "--timeout", 3).returncode == 0
+        if " 0.3." in old.run("--version").stdout:
+            t.holds(talks, "this release's client cannot use a cluster of the last release")
+        else:
+            t.holds(not talks, "two wire versions talked")
     if (folder / "proxy-0/identity").read_bytes()[IDENTITY_VERSION_OFFSET] >= 3:
         return  # The layout `upgrade-in-place` takes such folders over.
     for name in ("replica-0-0", "acceptor-0-0"):
