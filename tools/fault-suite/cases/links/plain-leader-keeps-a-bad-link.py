@@ -8,6 +8,7 @@ then there is no fault to notice. So as the fault begins, each follower gets one
 client that can reach no other node. The follower must pass that write on to the leader's replica.
 """
 
+import secrets
 import time
 
 from harness.case import CONTROL, exceeds, main, need, now, wait_for
@@ -17,7 +18,8 @@ from harness.network import counted_packets, firewall, towards
 
 LOAD = "[namespace]\nfiles = 20000\nvolumes = 10\n[clients]\nconnections = 8\n"
 FIRST_GROUP = 4242
-LONG_PATH = "/probe0" + f"/{'x' * 250}" * 12
+# A proxy leader compresses what it sends, so only names of noise make a large packet.
+LONG_PATH = "/probe0" + "".join(f"/{secrets.token_urlsafe(250)[:250]}" for _ in range(12))
 
 
 def clients_of(cluster, hosts):
