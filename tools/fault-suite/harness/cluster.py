@@ -231,6 +231,18 @@ class Cluster(Programs):
 
         return within(seconds, are_serving)
 
+    def wait_until_up(self, *names):
+        wait_for(30, lambda: all(self.node(name).get("up") for name in names), "some node did not start")
+
+    def wait_until_saved(self, *replicas):
+        """Waits until all these replicas have saved the last slot that any of them has applied."""
+
+        def slots(field):
+            return [self.part(name, "replica").get(field, 0) for name in replicas]
+
+        goal = max(slots("applied"))
+        wait_for(30, lambda: min(slots("durable")) >= goal, "some replica saves nothing")
+
     def shard_of(self, volume):
         """The shard that holds a volume that is not split."""
         titles, *rows = [line.split() for line in self.run("volume", "list").splitlines()]

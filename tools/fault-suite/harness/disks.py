@@ -7,6 +7,7 @@ import os
 import re
 import subprocess
 import tempfile
+from pathlib import Path
 
 from .case import need, shell, wait_for
 from .programs import site
@@ -73,6 +74,33 @@ def hung_disks(cluster, *names):
             subprocess.run(["fsfreeze", "--unfreeze", folder])
 
 
+def of_each_file(pattern, look):
+    """What `look` gives for each of these files, by its path. A running node may delete some meanwhile."""
+    found = {}
+    for path in glob.glob(pattern):
+        with contextlib.suppress(FileNotFoundError):
+            found[path] = look(Path(path))
+    return found
+
+
+def file_sizes(pattern):
+    return list(of_each_file(pattern, os.path.getsize).values())
+
+
+def files_with(text, pattern):
+    return [path for path, data in of_each_file(pattern, Path.read_bytes).items() if text in data]
+
+
+def only_file_with(text, pattern):
+    """Waits until the files that a checkpoint has replaced are deleted."""
+    return wait_for(30, lambda: len(found := files_with(text, pattern)) == 1 and found[0], f"not one file has {text}")
+
+
+def used_mib(folder):
+    """`du` fails if a file is deleted under it, but still gives its sum."""
+    return int(subprocess.run(["du", "-sm", folder], text=True, capture_output=True).stdout.split()[0])
+
+
 def flip_a_bit_of_a_snapshot(cluster, name):
     """Damages the largest file of snapshots of a stopped replica."""
     largest = max(glob.glob(f"{cluster.checkpoints(name)}/pack-*"), key=os.path.getsize)
@@ -113,10 +141,9 @@ def journal_frames(path, data):
 def diverge(cluster, name, old, new):
     """Makes a replica differ, as if a command had gone bad in memory before it was journaled."""
     folder, count = cluster.checkpoints(name), 0
-    segments = lambda: glob.glob(f"{folder}/journal-*")
-    wait_for(30, lambda: any(old in open(path, "rb").read() for path in segments()), "the command is never saved")
+    wait_for(30, lambda: files_with(old, f"{folder}/journal-*"), "the command is never saved")
     cluster.kill(name)
-    for path in segments():
+    for path in glob.glob(f"{folder}/journal-*"):
         data = bytearray(open(path, "rb").read())
         for at, length, salt in journal_frames(path, bytes(data)) if old in data else []:
             if old in (payload := data[at + 16 : at + 16 + length]):

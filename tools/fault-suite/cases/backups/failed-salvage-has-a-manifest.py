@@ -28,6 +28,7 @@ def scenario() -> tuple[bool, str]:
         need(cluster.serve("replica-1-0"), "the replica did not return")
         cluster.put("/a", 1)
         time.sleep(4)
+        cluster.wait_until_saved(*cluster.named("replica"))
         cluster.kill(*cluster.members)
         cluster.start("replica-0-0")
         cluster.start("replica-1-0", folder=None if CONTROL else cluster.path("image"))

@@ -25,6 +25,7 @@ def scenario():
             cluster.put(volume, shard)
             cluster.run("create", f"{volume}/file")
         time.sleep(1)
+        cluster.wait_until_saved(*cluster.named("replica"))
         kept = [name for name in cluster.named("replica") if CONTROL or name != gone]
         cluster.kill(*[name for name in cluster.members if name not in kept])
         running = ",".join(cluster.members[name]["address"] for name in kept)

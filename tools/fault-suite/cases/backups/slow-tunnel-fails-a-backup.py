@@ -5,14 +5,13 @@ Bytes move all the time, so the backup must succeed. With CONTROL=1 it has `--ti
 """
 
 import contextlib
-import glob
-import os
 import socket
 import threading
 import time
 
 from harness.case import CONTROL, main, now, wait_for
 from harness.cluster import ONE_OF_EACH, Launched
+from harness.disks import file_sizes
 from harness.store import Store
 
 BYTES_A_SECOND = 80_000
@@ -39,7 +38,7 @@ def scenario():
         cluster.fill("/v", 150_000)
 
         def has_large_file():
-            return any(os.path.getsize(it) > 5e6 for it in glob.glob(f"{cluster.checkpoints('replica-0-0')}/image-*"))
+            return any(it > 5e6 for it in file_sizes(f"{cluster.checkpoints('replica-0-0')}/image-*"))
 
         wait_for(40, lambda: has_large_file() or cluster.fill("/churn", 5000), "there is no large snapshot", pause=1)
         store, listener = Store(cluster), socket.create_server(("127.0.0.1", 0))

@@ -23,11 +23,13 @@ def scenario():
     other = f"{old.dir}/replica-{1 - home}-0"
     old.run("split", "/acme", "--at", "x")
     time.sleep(1)
+    old.wait_until_saved(*old.named("replica"))
     old.down()
     shutil.copytree(other, site.path("behind"))
     old.up()
     old.run("split", "/acme", "--at", "m")
     time.sleep(1)
+    old.wait_until_saved(*old.named("replica"))
     old.down()
     if not CONTROL:
         shutil.rmtree(other)
@@ -36,6 +38,7 @@ def scenario():
     for shard in range(2):
         old.start(f"replica-{shard}-0")
     time.sleep(3)
+    old.wait_until_up(*old.running)
     old.run(*old.salvage(), "--uneven", "--to", site.path("backups", "last"))
     said = site.restore(site.path("backups", "last"), "new")
     need(CONTROL or "volume acme" in said, "the restore found no disagreement")

@@ -9,7 +9,7 @@ import glob
 import os
 import time
 
-from harness.case import CONTROL, main, need
+from harness.case import CONTROL, main, need, wait_for
 from harness.cluster import SMALL, NodeByNode
 
 LATE, DAMAGED, DOWN, LIMIT = "replica-0-0", "replica-0-1", "replica-0-2", 30
@@ -24,7 +24,10 @@ def scenario():
         cluster.kill(LATE)
         time.sleep(1)
         cluster.run("create", "/acme/written-meanwhile")
+        written, acceptors = cluster.part(DAMAGED, "replica")["applied"], cluster.named("acceptor")
         time.sleep(5)
+        trimmed = lambda: min(cluster.part(name, "acceptor").get("trimmed", 0) for name in acceptors)
+        wait_for(60, lambda: trimmed() >= written, "the log is not trimmed")
         cluster.kill(DOWN)
         found = [
             (path, at)

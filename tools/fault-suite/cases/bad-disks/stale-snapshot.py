@@ -12,6 +12,7 @@ import time
 
 from harness.case import CONTROL, main, need
 from harness.cluster import SMALL, NodeByNode
+from harness.disks import only_file_with
 
 VICTIM, PEERS = "replica-0-0", ["replica-0-1", "replica-0-2"]
 MOVE = os.environ.get("MOVE") == "1"
@@ -42,8 +43,7 @@ def scenario():
         need(ask("create", path="/acme/early-file")["ok"], "cannot create a file")
         cluster.checkpoint(VICTIM)
         time.sleep(1)
-        packs = [path for path in glob.glob(f"{folder}/pack-*") if b"early-file" in open(path, "rb").read()]
-        need(len(packs) == 1, "cannot find the volume's snapshot")
+        packs = [only_file_with(b"early-file", f"{folder}/pack-*")]
         kept = packs + ([] if os.environ.get("HASH") == "current" else glob.glob(f"{folder}/state-hash"))
         old = {path: open(path, "rb").read() for path in kept}
 

@@ -6,13 +6,12 @@ a restart. Each replica takes a turn, since a backup reads only one. CONTROL=1 g
 instead.
 """
 
-import glob
 import os
 import time
 
 from harness.case import CONTROL, main, need, within
 from harness.cluster import SMALL, NodeByNode
-from harness.disks import shim
+from harness.disks import only_file_with, shim
 
 DISK = """
 #include <errno.h>
@@ -42,16 +41,11 @@ def spoil(victim):
         cluster.start(victim, env=disk)
         need(cluster.serve(victim), "the replica does not come back")
         time.sleep(2)
-        packs = [
-            path
-            for path in glob.glob(f"{cluster.checkpoints(victim)}/pack-*")
-            if b"early-file" in open(path, "rb").read()
-        ]
-        need(len(packs) == 1, "cannot find the volume's snapshot")
+        pack = only_file_with(b"early-file", f"{cluster.checkpoints(victim)}/pack-*")
         if CONTROL:
-            os.pwrite(os.open(packs[0], os.O_WRONLY), b"garbled", 60)
+            os.pwrite(os.open(pack, os.O_WRONLY), b"garbled", 60)
         else:
-            os.link(packs[0], disk["FAULT"])
+            os.link(pack, disk["FAULT"])
         cluster.attempt("backup", "--to", f"{cluster.root}/backup", seconds=40)
         time.sleep(1)
         has_died = not cluster.is_running(victim)

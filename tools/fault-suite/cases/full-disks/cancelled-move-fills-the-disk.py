@@ -6,12 +6,11 @@ newcomer's snapshot, but then not for a second copy of the shard's own. CONTROL=
 small even for the newcomer's.
 """
 
-import glob
-import os
 import time
 
 from harness.case import CONTROL, main, need, wait_for, within
 from harness.cluster import SMALL, NodeByNode
+from harness.disks import file_sizes
 
 SOURCE, DESTINATIONS = "replica-0-0", ["replica-1-0", "replica-1-1"]
 
@@ -25,9 +24,7 @@ def scenario():
             cluster.put(volume, 0)
             cluster.fill(volume, files, prefix="n" * 220)
         cluster.run("volume", "move", "resident", "1")
-        largest_mib = lambda name: (
-            max(map(os.path.getsize, glob.glob(f"{cluster.checkpoints(name)}/image-*")), default=0) >> 20
-        )
+        largest_mib = lambda name: max(file_sizes(f"{cluster.checkpoints(name)}/image-*"), default=0) >> 20
         wait_for(30, lambda: largest_mib(SOURCE) > 80, "the source wrote no snapshot")
         resident, newcomer = largest_mib(DESTINATIONS[0]), largest_mib(SOURCE)
         cluster.kill(*DESTINATIONS)

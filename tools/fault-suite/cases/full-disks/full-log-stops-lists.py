@@ -6,7 +6,7 @@ With WIDE=1 it is in 18 partitions, which are too many to be counted by a read.
 
 import os
 
-from harness.case import CONTROL, main, need, say
+from harness.case import CONTROL, main, say, wait_for
 from harness.cluster import SMALL, NodeByNode
 
 
@@ -22,8 +22,8 @@ def scenario():
         cluster.kill("replica-0-1", "replica-0-2")
         cluster.run("ls", "/acme")
         listing = "".join(f"/other/{number:0250}\0" for number in range(40_000))
-        any(cluster.attempt("import", "-", "--timeout", 2, input=listing).returncode for _ in range(20))
-        need(cluster.full_acceptors(), "the log did not fill")
+        is_refused = lambda: cluster.attempt("import", "-", "--timeout", 2, input=listing).returncode
+        wait_for(120, lambda: is_refused() and cluster.full_acceptors(), "the log did not fill", pause=0)
         cluster.run("stat", "/acme/a"), cluster.run("stat", "/acme/z")
         failed = []
         for command in "ls", "quota get", "du", "export":

@@ -5,12 +5,11 @@ Two replicas are down while the log fills the disks. The load ends and the repli
 save the log, so that writes resume. With CONTROL=1 the disks have room for two more copies.
 """
 
-import glob
-import os
 import time
 
 from harness.case import CONTROL, main, need, now, say, shell, wait_for, within
 from harness.cluster import THREE_HOSTS, Hosts
+from harness.disks import file_sizes, used_mib
 
 NAME, AWAY = "n" * 220, ["replica-0-1", "replica-0-2"]
 
@@ -22,7 +21,7 @@ def scenario():
             cluster.small_disk(disk, 1100 if CONTROL else 710)
         cluster.start_all()
         cluster.run("split", "--pause")
-        largest = lambda name: max(map(os.path.getsize, glob.glob(f"{cluster.checkpoints(name)}/image-*")), default=0)
+        largest = lambda name: max(file_sizes(f"{cluster.checkpoints(name)}/image-*"), default=0)
         smallest_of_all = lambda: min(map(largest, cluster.named("replica")))
         for part in range(12):
             cluster.fill("/acme", 100_000, prefix=f"{part:02}{NAME}")
@@ -43,7 +42,7 @@ def scenario():
         trimmed = lambda: min(cluster.part(name, "acceptor").get("trimmed", 0) for name in cluster.named("acceptor"))
         resumed = within(75, lambda: trimmed() >= goal and cluster.makes("create", "/acme/afterwards"))
         cluster.show()
-        say(shell("du", "-m", *disks))
+        say({name: used_mib(folder) for name, folder in cluster.folders.items()})
         free = shell("df", "-m", "--output=avail", *disks).split()[1:]
         return not resumed, (
             f"{now() - began:.0f} s after every node was back, the log {'is' if resumed else 'is not'} trimmed; the "

@@ -9,8 +9,9 @@ same load.
 
 import time
 
-from harness.case import CONTROL, main, need, shell, within
+from harness.case import CONTROL, main, need, within
 from harness.cluster import THREE_HOSTS, Hosts
+from harness.disks import used_mib
 from harness.load import workload_file
 
 WORKLOAD = """
@@ -48,7 +49,7 @@ def scenario():
         resumed = within(75, lambda: cluster.attempt("kv", "put", "key", "value", seconds=5).returncode == 0)
         cluster.show()
         durable = [cluster.part(name, "replica").get("durable") for name in cluster.named("replica")]
-        sizes = [int(shell("du", "-sm", cluster.folders[name]).split()[0]) for name in ("acceptor-0-1", "replica-0-1")]
+        sizes = [used_mib(cluster.folders[name]) for name in ("acceptor-0-1", "replica-0-1")]
         return not resumed, (
             f"{time.monotonic() - began:.0f} s after every node was back, writes "
             f"{'work' if resumed else 'are still refused'}; the replicas are durable at slots {durable}; on one "

@@ -21,7 +21,8 @@ def scenario():
         wait_for(20, lambda: "new" in cluster.nodes(), "the command adds no node")
         cluster.start("new")
         need(command.wait(60) == 0, "the replacement failed")
-        need(CONTROL or any("correcting" in cluster.log(it) for it in cluster.named("leader")), "no alias was logged")
+        leaders = cluster.named("leader")
+        wait_for(20, lambda: CONTROL or any("correcting" in cluster.log(it) for it in leaders), "no alias was logged")
         done = cluster.attempt("member", "drain", "--host", host)
         stays = "new" in cluster.nodes()
         said = f"the drain exited {done.returncode}; the replica stays: {stays}; {short(done.stderr)}"

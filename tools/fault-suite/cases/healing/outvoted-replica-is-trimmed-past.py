@@ -26,6 +26,7 @@ def scenario():
         right, *wrong = cluster.named(f"replica-{shard}")
         cluster.run("create", f"/v/{RIGHT.decode()}")
         time.sleep(1)
+        cluster.wait_until_saved(right, *wrong)
         cluster.kill(right, *wrong)
         for name in wrong:
             diverge(cluster, name, RIGHT, WRONG)
@@ -33,7 +34,7 @@ def scenario():
         cluster.start(right)
         wait_for(30, lambda: cluster.has_diverged(right), "the replica was not outvoted")
         time.sleep(2)
-        need(glob.glob(f"{cluster.checkpoints(right)}/outvoted-*"), "it is only disputed")
+        wait_for(30, lambda: glob.glob(f"{cluster.checkpoints(right)}/outvoted-*"), "it is only disputed")
         if not CONTROL:
             cluster.stop(right)
         time.sleep(6)

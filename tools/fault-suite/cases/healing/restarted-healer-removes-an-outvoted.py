@@ -18,6 +18,7 @@ def scenario():
         cluster.run("create", "/v/the-right-name")
         right, *wrong = cluster.named("replica")
         time.sleep(1)
+        cluster.wait_until_saved(right, *wrong)
         cluster.kill(right, *wrong)
         for name in wrong:
             diverge(cluster, name, b"the-right-name", b"the-wrong-name")

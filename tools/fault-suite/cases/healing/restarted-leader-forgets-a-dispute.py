@@ -25,6 +25,7 @@ def scenario():
         right, *wrong = cluster.named(f"replica-{shard}")
         cluster.run("create", f"/v/{RIGHT.decode()}")
         time.sleep(1)
+        cluster.wait_until_saved(right, *wrong)
         cluster.kill(right, *wrong)
         for name in wrong:
             diverge(cluster, name, RIGHT, WRONG)

@@ -4,8 +4,8 @@ Then every node returns, and the log is trimmed. No acceptor may stay full, and 
 well. With CONTROL=1 the acceptor keeps its seat.
 """
 
-
-from harness.case import CONTROL, main, need, say, shell, wait_for, within
+from harness.case import CONTROL, main, need, say, wait_for, within
+from harness.disks import used_mib
 from harness.layouts import seats, serves, small, troubles, zoned
 
 
@@ -15,7 +15,7 @@ def scenario():
             cluster.small_disk(cluster.folders[name], 120)
         cluster.start_all()
         cluster.run("mkdir", "/v")
-        replicas, victim = cluster.named("replica")[1:] + cluster.named("spare"), seats(cluster)[0]
+        replicas, seated = cluster.named("replica")[1:] + cluster.named("spare"), seats(cluster)
         cluster.kill(*replicas)
         for number in range(200):
             cluster.attempt(
@@ -23,7 +23,7 @@ def scenario():
             )
             if cluster.full_acceptors():
                 break
-        wait_for(10, lambda: victim in cluster.full_acceptors(), "the log did not fill")
+        victim = min(wait_for(10, lambda: set(seated) & set(cluster.full_acceptors()), "the log did not fill"))
         if not CONTROL:
             cluster.kill(victim)
             wait_for(40, lambda: victim not in seats(cluster), "the seat did not pass")
@@ -31,7 +31,7 @@ def scenario():
         cluster.start(*replicas)
         need(serves(cluster, 60), "writes did not resume")
         is_well = within(60, cluster.is_well, pause=1)
-        say(troubles(cluster), shell("du", "-sm", cluster.folders[victim]))
+        say(troubles(cluster), used_mib(cluster.folders[victim]))
         return not is_well, (
             f"{'all is well' if is_well else 'after 60 s'}, with every node up and writes served: `health` gives "
             f"{cluster.health()}, and the full acceptors are {cluster.full_acceptors()}"

@@ -6,7 +6,7 @@ Both other batchers reach that shard, so the sidecar's clients must move to them
 import os
 import signal
 
-from harness.case import CONTROL, main, need, now, within
+from harness.case import CONTROL, main, need, now, wait_for, within
 from harness.cluster import Hosts
 from harness.network import cut
 
@@ -28,8 +28,12 @@ def scenario():
             cluster.send_signal(signal.SIGSTOP, *cluster.named(f"replica-{unused}-"))
         need(not within(8, lambda: not works()), "a call failed before the cut")
         admitted = lambda: cluster.node(cluster.named("sidecar")[0])["counts"]["writes_admitted"]
-        before = admitted()
-        need(works() and admitted() > before, "the client is not at the sidecar")
+
+        def is_at_sidecar():
+            before = admitted()
+            return need(works(), "a call failed before the cut") and admitted() > before
+
+        wait_for(30, is_at_sidecar, "the client is not at the sidecar")
         cut(cluster, cluster.named("sidecar"), cluster.named(CUT_FROM))
         began = now()
         if within(30, works):

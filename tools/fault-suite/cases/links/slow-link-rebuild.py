@@ -5,12 +5,12 @@ With JOURNAL=1 the peers have made no checkpoint, and it reads their journal ins
 within 70 s. CONTROL=1 gives the links 6 MB/s.
 """
 
-import glob
 import os
 import time
 
 from harness.case import CONTROL, main, need
 from harness.cluster import SMALL, NodeByNode
+from harness.disks import file_sizes
 from harness.network import SlowLink
 
 RATE, LIMIT, VICTIM = 6 if CONTROL else 1, 70, "replica-0-0"
@@ -24,9 +24,7 @@ def scenario():
         cluster.start_all()
         cluster.run("split", "--pause")
         cluster.fill("/acme", 500_000 if JOURNAL else 200_000)
-        saved = lambda name: sum(
-            map(os.path.getsize, glob.glob(f"{cluster.checkpoints(name)}/{'journal' if JOURNAL else 'image'}-*"))
-        )
+        saved = lambda name: sum(file_sizes(f"{cluster.checkpoints(name)}/{'journal' if JOURNAL else 'image'}-*"))
         for _ in range(40):
             if min(map(saved, replicas)) < 8e6:
                 cluster.fill("/acme", 20_000, prefix="more")

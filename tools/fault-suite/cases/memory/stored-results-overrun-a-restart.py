@@ -6,12 +6,12 @@ greater of 3/7 of it and 128 MiB, also while it loads (D29). To be short, it low
 their number.
 """
 
-import glob
 import json
 import os
 
 from harness.case import CONTROL, exceeds, main, need, say
 from harness.cluster import ONE_OF_EACH, NodeByNode
+from harness.disks import file_sizes
 from harness.programs import peak_mib
 
 LIMIT_MIB, BOUND_MIB = 64, 192
@@ -29,8 +29,7 @@ def scenario():
             return cluster.part(replica, "replica")["state_bytes"] >> 20
 
         def disk_mib():
-            files = [it for kind in ("image", "pack") for it in glob.glob(f"{cluster.checkpoints(replica)}/{kind}-*")]
-            return sum(os.path.getsize(it) for it in files if os.path.exists(it)) >> 20
+            return sum(sum(file_sizes(f"{cluster.checkpoints(replica)}/{kind}-*")) for kind in ("image", "pack")) >> 20
 
         def pipe(lines):
             return cluster.run("pipe", "--in-flight", 1024, input="".join(lines))

@@ -29,6 +29,7 @@ def scenario():
             cluster.run("split", f"{volume}/{name}", "--at", f"{name}1")
         behind, *lost = cluster.named("replica-0")
         time.sleep(1.5)
+        cluster.wait_until_saved(*cluster.named("replica"))
         cluster.stop(behind)
         for volume, (_, name) in VOLUMES.items():
             if name == "a":
@@ -36,9 +37,11 @@ def scenario():
             if not CONTROL:
                 ask.must("rename", **{"from": f"{volume}/a", "to": f"{volume}/z", "exchange": True})
         time.sleep(1)
+        cluster.wait_until_saved(*cluster.named("replica-1"))
         cluster.kill(*cluster.members)
         cluster.start(behind, *cluster.named("replica-1"))
         time.sleep(2)
+        cluster.wait_until_up(*cluster.running)
         cluster.run(*cluster.salvage(*lost), "--uneven", "--to", backup)
     site.restore(backup, "restored")
     with Launched(name="restored") as cluster:

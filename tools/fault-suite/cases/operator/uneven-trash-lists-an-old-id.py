@@ -23,18 +23,22 @@ def scenario():
         cluster.put("/a", 0)
         cluster.put("/b", 1)
         time.sleep(1)
-        shutil.copytree(cluster.checkpoints(EARLY), cluster.path("early"))
+        cluster.wait_until_saved(*cluster.named("replica"))
+        with cluster.frozen(EARLY):
+            shutil.copytree(cluster.checkpoints(EARLY), cluster.path("early"))
         client = cluster.client()
         client.must("trash_set", path="/b", keep_s=3600)
         client.rename("/a/d", "/b/d")
         client.must("delete", path="/b/d")
         time.sleep(1)
+        cluster.wait_until_saved(*cluster.named("replica"))
         cluster.kill(*cluster.members)
         if not CONTROL:
             shutil.rmtree(cluster.checkpoints(EARLY))
             shutil.move(cluster.path("early"), cluster.checkpoints(EARLY))
         cluster.start(*cluster.named("replica"))
         time.sleep(2)
+        cluster.wait_until_up(*cluster.running)
         cluster.run(*cluster.salvage(), "--uneven", "--to", backup)
     site.restore(backup, "restored")
     with Launched(name="restored") as cluster:

@@ -9,7 +9,7 @@ import os
 
 from harness.case import CONTROL, main, need, wait_for
 from harness.cluster import NodeByNode
-from harness.disks import diverge
+from harness.disks import diverge, files_with
 
 WRONG, RIGHT = ["node-0", "node-1"], "node-2"
 
@@ -22,8 +22,7 @@ def scenario():
         cluster.run("create", "/acme/report-0")
 
         def has_saved(name):
-            paths = glob.glob(f"{cluster.checkpoints(name)}/journal-*")
-            return any(b"report-0" in open(path, "rb").read() for path in paths)
+            return files_with(b"report-0", f"{cluster.checkpoints(name)}/journal-*")
 
         wait_for(30, lambda: all(map(has_saved, cluster.members)), "the command is never saved")
         # Each is spoiled while it runs alone, so that neither is outvoted.
@@ -37,11 +36,12 @@ def scenario():
             return next((it for it in cluster.node(RIGHT).get("waiting", []) if "most of the shard" in it), None)
 
         names_replica_folder = "`replica` folder" in wait_for(60, advice, "the right replica is not outvoted")
+        verdicts = wait_for(30, lambda: glob.glob(f"{cluster.checkpoints(RIGHT)}/outvoted-*"), "no verdict is stored")
         cluster.stop(*cluster.members)
         for name in WRONG:
             folder = cluster.checkpoints(name) if names_replica_folder or CONTROL else cluster.folders[name]
             os.rename(folder, cluster.path(f"{name}.aside"))
-        os.remove(*glob.glob(f"{cluster.checkpoints(RIGHT)}/outvoted-*"))
+        os.remove(*verdicts)
         cluster.start(*cluster.members)
         if not cluster.serve(*cluster.members, seconds=60):
             return True, f"the cluster is down after the remedy: {cluster.health()[1]}"

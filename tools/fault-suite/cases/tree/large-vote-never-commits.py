@@ -37,7 +37,7 @@ def scenario():
             time.sleep(0.05)
         error = answers[0].get("error", "ok")
         return error in ("unknown", "unavailable"), (
-            f"the rename gave {error}; meanwhile creates below the directory took up to {max(waits):.1f} s"
+            f"the rename gave {error}; meanwhile creates below the directory took up to {max(waits, default=0):.1f} s"
         )
 
 

@@ -23,7 +23,7 @@ def scenario() -> tuple[bool, str]:
         cluster.start_all()
         client = Steady(cluster.client(timeout=60), "steady")
         client.go_on()
-        need(cluster.node(SIDECAR)["counts"].get("writes_admitted"), "the client does not use the sidecar")
+        wait_for(60, lambda: cluster.node(SIDECAR)["counts"].get("writes_admitted"), "the client is not at the sidecar")
         cluster.roll(NEW)
         for name in SIDECAR, *SPARES:
             cluster.install(OLD, name)
