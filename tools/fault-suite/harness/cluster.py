@@ -328,8 +328,10 @@ class Cluster(Programs):
 class Launched(Cluster):
     """A cluster that `gridlog up` runs. `name` is its folder in `site`, which may hold it already."""
 
-    def __init__(self, *layout, name=None, settings=None, chooses_ports=False):
+    def __init__(self, *layout, name=None, settings=None, chooses_ports=False, in_memory=False):
         super().__init__(name)
+        if in_memory:
+            self.small_disk(self.dir, 4096)
         is_placed = chooses_ports or os.path.exists(self.config)
         self.up(*layout, *([] if is_placed else ["--base-port", site.ports()]))
         self.read_members()
@@ -383,8 +385,8 @@ class Launched(Cluster):
 class NodeByNode(Launched):
     """A cluster that `gridlog up` has made and stopped, whose nodes the case then runs itself."""
 
-    def __init__(self, *layout, **settings):
-        super().__init__(*layout)
+    def __init__(self, *layout, in_memory=False, **settings):
+        super().__init__(*layout, in_memory=in_memory)
         self.down()
         self.tune(**settings)
 

@@ -6,7 +6,7 @@ import tempfile
 import threading
 import time
 
-from .case import SetUpFailed, need, now, short
+from .case import SetUpFailed, need, need_luck, now, short
 from .cluster import Hosts
 from .disks import SlowSyncs
 
@@ -85,7 +85,9 @@ class Load:
         try:
             self.report = json.load(self.output)
         except ValueError:
-            need(False, f"the load gave no report: {short(self.errors.read())}")
+            said = short(self.errors.read())
+            need_luck("choose a later --start-at" not in said, f"the load was not ready in time: {said}")
+            need(False, f"the load gave no report: {said}")
         self.ticks = self.report["raw"]["timeline"]
         return self
 

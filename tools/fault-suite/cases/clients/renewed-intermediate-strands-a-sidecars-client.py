@@ -35,7 +35,7 @@ def install(work, certs):
 
 
 def scenario():
-    with Hosts(*ONE_OF_EACH, "--tls", hosts=["127.0.1.1", "127.0.1.7 sidecar"]) as cluster:
+    with Hosts(*ONE_OF_EACH, "--tls", hosts=["127.0.1.1", "127.0.1.7 sidecar"], in_memory=True) as cluster:
         cluster.start_all(ready=lambda: cluster.once("stat", path="/")["ok"])
         cluster.run("mkdir", "/acme")
         certs, work, end = f"{cluster.dir}/certs", cluster.path("pki"), time.time() + 12

@@ -8,7 +8,8 @@ then there is no fault to notice. So as the fault begins, each follower gets one
 client that can reach no other node. The follower must pass that write on to the leader's replica.
 """
 
-import secrets
+import base64
+import hashlib
 import time
 
 from harness.case import CONTROL, exceeds, main, need, now, wait_for
@@ -19,7 +20,8 @@ from harness.network import counted_packets, firewall, towards
 LOAD = "[namespace]\nfiles = 20000\nvolumes = 10\n[clients]\nconnections = 8\n"
 FIRST_GROUP = 4242
 # A proxy leader compresses what it sends, so only names of noise make a large packet.
-LONG_PATH = "/probe0" + "".join(f"/{secrets.token_urlsafe(250)[:250]}" for _ in range(12))
+NOISE = base64.urlsafe_b64encode(hashlib.shake_128().digest(2250)).decode()
+LONG_PATH = "/probe0" + "".join(f"/{NOISE[at : at + 250]}" for at in range(0, 3000, 250))
 
 
 def clients_of(cluster, hosts):

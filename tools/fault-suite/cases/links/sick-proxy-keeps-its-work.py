@@ -8,7 +8,7 @@ entirely.
 import os
 import time
 
-from harness.case import CONTROL, exceeds, main, need, now
+from harness.case import CONTROL, exceeds, main, need, now, wait_for
 from harness.cluster import A_HOST_FOR_EACH_NODE, Hosts
 from harness.load import Probes, bench
 from harness.network import cut
@@ -29,13 +29,15 @@ def scenario():
         load = bench(cluster, LOAD, "--rate", 8000, "--seconds", 120, "--threads", 1)
         probes = Probes(cluster, 3)
         time.sleep(3)
-        before, calm = slots_chosen(cluster), now()
-        time.sleep(2)
-        after = slots_chosen(cluster)
-        need(
-            load.poll() is None and probes.longest_gap(calm, now()) < 0.5, "the cluster is not steady before the fault"
-        )
-        sick = max(after, key=lambda name: after[name] - before[name])
+
+        def busiest_if_steady():
+            before, calm = slots_chosen(cluster), now()
+            time.sleep(2)
+            after = slots_chosen(cluster)
+            return probes.longest_gap(calm, now()) < 0.5 and max(after, key=lambda name: after[name] - before[name])
+
+        sick = wait_for(10, busiest_if_steady, "the cluster is not steady before the fault")
+        need(load.poll() is None, "the load has ended")
         others = [name for name in cluster.members if name != sick]
         cut(cluster, [sick], others, "drop" if CONTROL else FAULTS[os.environ.get("FAULT", "rate")])
         time.sleep(3)

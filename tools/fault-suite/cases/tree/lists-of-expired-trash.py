@@ -9,7 +9,7 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.case import CONTROL, main, need, now, say
+from harness.case import CONTROL, exceeds, main, need, now, say
 from harness.cluster import SMALL, Launched
 
 FILES, LISTS, OTHERS = 1_000_000, 64, "abcd"
@@ -32,7 +32,8 @@ def keep_writing(client, volume, seconds):
 
 
 def scenario():
-    with Launched(*SMALL, "--replicas", 2, "--lanes", 2, "--tls") as cluster, ThreadPoolExecutor(8) as pool:
+    layout = *SMALL, "--replicas", 2, "--lanes", 2, "--tls"
+    with Launched(*layout, in_memory=True) as cluster, ThreadPoolExecutor(8) as pool:
         paths = [f"/big/{number // 1000}/{number}" for number in range(FILES)]
         cluster.load([*(f"/{name}/file" for name in OTHERS), *paths])
         for name in "big", *OTHERS:
@@ -50,7 +51,8 @@ def scenario():
         answers = pipe(cluster, lists, "--in-flight", LISTS)
         say("the lists gave", {it.get("error") or len(it["entries"]) for it in answers})
         seen = [it.result() for it in writers]
-    return any(longest > 1 or errors for longest, errors in seen), f"the others' longest waits and errors: {seen}"
+    is_stalled = any(exceeds(longest, 1) or errors for longest, errors in seen)
+    return is_stalled, f"the others' longest waits and errors: {seen}"
 
 
 main(scenario)

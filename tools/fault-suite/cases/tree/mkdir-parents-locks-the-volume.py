@@ -13,7 +13,7 @@ from harness.cluster import SMALL, NodeByNode
 
 
 def scenario():
-    with NodeByNode(*SMALL, *"--grid 1x1 --replicas 1 --shards 2".split()) as cluster:
+    with NodeByNode(*SMALL, *"--grid 1x1 --replicas 1 --shards 2".split(), in_memory=True) as cluster:
         cluster.start_all()
         sender, other = cluster.client(), cluster.client()
         cluster.load(["/v/a/old", "/v/a/spare", "/v/b/file", "/v/z/"])

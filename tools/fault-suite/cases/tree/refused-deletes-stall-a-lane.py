@@ -16,7 +16,7 @@ LEASES, CLIENTS = 300_000, 64
 
 
 def scenario():
-    with Launched(*ONE_OF_EACH, "--tls") as cluster, ThreadPoolExecutor(CLIENTS) as pool:
+    with Launched(*ONE_OF_EACH, "--tls", in_memory=True) as cluster, ThreadPoolExecutor(CLIENTS) as pool:
         tenant(cluster, "big"), tenant(cluster, "quiet")
         paths = [f"/big/jobs/{number // 1000}/{number}" for number in range(LEASES)]
         cluster.load(paths)
