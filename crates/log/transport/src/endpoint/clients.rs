@@ -98,10 +98,16 @@ impl Endpoint {
         self.delegate_if_busy(key)
     }
 
+    /// Whether more clients wait than one round serves.
+    #[inline]
+    pub(super) fn is_behind(&self) -> bool {
+        self.tenants.waiting.len() > ROUND_SOCKETS
+    }
+
     /// Follows each read of a client's socket, and hands that to an I/O thread if the event loop is busy.
     #[inline]
     pub(super) fn delegate_if_busy(&mut self, key: Key) -> Result<(), Hangup> {
-        let is_behind = self.tenants.waiting.len() > ROUND_SOCKETS;
+        let is_behind = self.is_behind();
         let is_busy =
             self.io_threads.on_read(self.limits.busy_reads_per_second, is_behind, self.now);
         let Connection { stream, blocked, .. } = &mut self.connections[key];

@@ -2,10 +2,13 @@
 //!
 //! Polling adds little latency, since it begins only once the endpoint [sleeps through](super::coalescing)
 //! its sockets' news anyway. A client that has posted then waits for its tenant's turn like any other.
+//!
+//! An endpoint that falls behind keeps its mailboxes open. On their sockets its clients would cost it
+//! and themselves over twice as much, and it might never catch up.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::HashSet;
 use gridlog_machine::cache::fetch_line;
@@ -17,8 +20,9 @@ use super::socket::Socket;
 use super::{Endpoint, Handler};
 use crate::mailbox::{Bell, Bypass, Mailbox, Offer};
 
-/// Polling an empty mailbox for this long costs about as much as one read of a socket.
-const IDLE: Duration = Duration::from_millis(100);
+/// So many polls of an empty mailbox cost about as much as one read of a socket. Idleness is not measured
+/// in time, since then a stall of the host would close every mailbox just before its backlog comes.
+const IDLE_POLLS: u64 = 250;
 /// A client has accepted an offer before it sends anything in answer to the reply. Only pings come sooner.
 const READS_TO_ACCEPT: u8 = 8;
 
@@ -30,6 +34,9 @@ const AHEAD: usize = 16;
 pub struct Local {
     bypass: Bypass,
     stage: Stage,
+    /// The incoming mailbox, unless it is among those that are polled. While it is here, it is
+    /// closed or its connection is readable.
+    unpolled: Option<Mailbox>,
     /// The socket may have bytes, or its end. A connection may be readable for its mailbox alone.
     pub socket_has_news: bool,
     /// Answers have been posted since the bell last rang.
@@ -95,7 +102,9 @@ impl Local {
     fn follow_offer(&mut self) {
         self.stage = match std::mem::take(&mut self.stage) {
             Stage::Offered { offer, .. } if offer.is_accepted() => {
-                Stage::Ringing(Arc::new(offer.conclude(&mut self.bypass)))
+                let bell = offer.conclude(&mut self.bypass);
+                self.unpolled = self.bypass.incoming().cloned();
+                Stage::Ringing(Arc::new(bell))
             }
             Stage::Offered { reads_left: 0, .. } => Stage::Plain,
             Stage::Offered { offer, is_sent, reads_left } => {
@@ -142,14 +151,17 @@ impl Write for Writer<'_> {
 /// What an endpoint knows of all its mailboxes.
 #[derive(Default)]
 pub struct Mailboxes {
-    /// Those that are open. A client that has gone stays here until it is found idle.
+    /// Those that are open, but for those whose clients wait for a turn. A client that has gone stays
+    /// here until it is found idle.
     polled: Vec<Polled>,
     polled_at: Option<Instant>,
-    /// Those that a poll finds to have posted, each with its place in `polled` unless it has been closed.
-    posted: Vec<(Key, ConnId, Option<usize>)>,
+    /// How many polls there have been.
+    polls: u64,
+    /// Those that a poll has taken out of `polled`. Kept between polls only for its allocation.
+    found: Vec<Polled>,
     /// The endpoint polls for a while after it was last busy. A stall makes it seem idle, just when
     /// it can least afford its sockets.
-    polls_until: Option<Instant>,
+    polls_left: u64,
     /// The connections that hold descriptors besides their sockets, and how many that makes.
     holders: HashSet<Key>,
     descriptors: usize,
@@ -159,7 +171,8 @@ struct Polled {
     mailbox: Mailbox,
     key: Key,
     conn: ConnId,
-    used: Instant,
+    /// The count of polls when it was put here.
+    used: u64,
 }
 
 impl Mailboxes {
@@ -215,74 +228,67 @@ impl Endpoint {
         if let Stage::Offered { .. } = local.stage {
             self.mailboxes.change(key, local, Local::follow_offer);
         }
-        if self.mailboxes.polls_until.is_some()
-            && !local.bypass.is_open()
-            && let Some(mailbox) = local.bypass.incoming().cloned()
-        {
-            local.bypass.open();
-            self.mailboxes.polled.push(Polled { mailbox, key, conn, used: self.now });
+        let Mailboxes { polled, polls, polls_left, .. } = &mut self.mailboxes;
+        if *polls_left > 0 {
+            if let Some(mailbox) = local.unpolled.take() {
+                local.bypass.open();
+                polled.push(Polled { mailbox, key, conn, used: *polls });
+            }
+        } else if local.unpolled.is_some() && local.bypass.is_open() {
+            local.bypass.close();
         }
     }
 
     /// Finds the clients that have posted. It closes the mailboxes that are idle, or all if the endpoint is.
     pub(super) fn poll_mailboxes(&mut self, handler: &impl Handler) {
         let now = self.now;
-        if self.coalescing.is_on(self.clients.len(), now) {
-            self.mailboxes.polls_until = Some(now + IDLE);
-        }
-        self.mailboxes.polls_until.take_if(|until| *until <= now);
-        let is_busy = self.mailboxes.polls_until.is_some();
         // Rounds follow each other at once while there is a backlog.
-        if is_busy && self.mailboxes.polled_at.is_some_and(|at| now < at + SHORTEST_GAP / 2) {
+        if self.mailboxes.any_is_open()
+            && self.mailboxes.polled_at.is_some_and(|at| now < at + SHORTEST_GAP / 2)
+        {
             return;
         }
-        self.mailboxes.polled_at = Some(now);
-        let idle_since = now.checked_sub(IDLE).unwrap_or(now);
-        let Mailboxes { polled, posted, .. } = &mut self.mailboxes;
+        // One that is behind makes few reads, each of many requests.
+        let is_busy = self.coalescing.is_on(self.clients.len(), now) || self.is_behind();
+        let Mailboxes { polled, polled_at, polls, found, polls_left, .. } = &mut self.mailboxes;
+        (*polled_at, *polls) = (Some(now), *polls + 1);
+        *polls_left = match is_busy {
+            true => IDLE_POLLS,
+            false if polled.is_empty() && self.tenants.waiting.is_empty() => 0,
+            false => polls_left.saturating_sub(1),
+        };
         // Each mailbox is on a page of its own, and a full one is in another core's cache. So all are
         // looked at before any is acted on, which lets the misses overlap.
-        let mut index = 0;
-        while let Some(Polled { mailbox, key, conn, used }) = polled.get(index) {
-            polled.get(index + AHEAD).inspect(|it| it.mailbox.prefetch_state());
-            let (key, conn) = (*key, *conn);
-            if !is_busy || *used < idle_since {
-                let connection = self.connections.get_mut(key);
-                let connection = connection.filter(|it| it.party == Party::Client(conn));
-                if connection
-                    .and_then(|it| it.stream.local.as_mut())
-                    .is_some_and(|it| it.bypass.close())
-                {
-                    posted.push((key, conn, None));
-                }
-                polled.swap_remove(index);
-                continue;
+        for index in (0..polled.len()).rev() {
+            polled.get(index.wrapping_sub(AHEAD)).inspect(|it| it.mailbox.prefetch_state());
+            let Polled { mailbox, used, .. } = &polled[index];
+            if !mailbox.is_empty() || *polls_left == 0 || *used + IDLE_POLLS < *polls {
+                found.push(polled.swap_remove(index));
             }
-            if !mailbox.is_empty() {
-                mailbox.hint().prefetch();
-                posted.push((key, conn, Some(index)));
-            }
-            index += 1;
         }
-        self.schedule_posted(handler);
+        self.schedule_found(handler);
     }
 
-    /// Queues the clients that have been found to have posted.
-    fn schedule_posted(&mut self, handler: &impl Handler) {
-        let mut posted = std::mem::take(&mut self.mailboxes.posted);
-        for &(key, conn, _) in &posted {
-            self.prefetch_connection(key);
-            handler.expect_requests(conn);
+    /// Queues the clients that have posted, and closes the mailboxes of the others that were found.
+    fn schedule_found(&mut self, handler: &impl Handler) {
+        let mut found = std::mem::take(&mut self.mailboxes.found);
+        for Polled { mailbox, key, conn, .. } in &found {
+            mailbox.hint().prefetch();
+            self.prefetch_connection(*key);
+            handler.expect_requests(*conn);
         }
-        for (key, conn, index) in posted.drain(..) {
-            if let Some(connection) = self.connections.get_mut(key)
-                && connection.party == Party::Client(conn)
-                && !std::mem::replace(&mut connection.readable, true)
-            {
-                // One whose client gets no turn goes idle, or it would be found in every round.
-                index.into_iter().for_each(|index| self.mailboxes.polled[index].used = self.now);
+        for Polled { mailbox, key, conn, .. } in found.drain(..) {
+            let connection = self.connections.get_mut(key);
+            let Some(connection) = connection.filter(|it| it.party == Party::Client(conn)) else {
+                continue;
+            };
+            let local = connection.stream.local.as_mut().expect("only those have mailboxes");
+            let has_posted = !mailbox.is_empty() || local.bypass.close();
+            local.unpolled = Some(mailbox);
+            if has_posted && !std::mem::replace(&mut connection.readable, true) {
                 self.schedule(key);
             }
         }
-        self.mailboxes.posted = posted;
+        self.mailboxes.found = found;
     }
 }

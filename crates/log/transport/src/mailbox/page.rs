@@ -14,11 +14,13 @@ use gridlog_machine::cache::{LINE_BYTES, fetch_line, fetch_span};
 use rustix::fs::{SealFlags, fcntl_get_seals, fstat};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
-pub const PAGE_BYTES: usize = 8 << 10;
-/// Each mailbox is its state, followed by its bytes.
-const STATE_BYTES: usize = size_of::<u64>();
-const REQUESTS_BYTES: usize = 1 << 10;
-const ANSWERS_BYTES: usize = 5 << 10;
+/// A mailbox must hold what a client sends or is sent while the other side is behind. The rest goes by
+/// socket, which costs both sides more just when they have no time. Only the parts in use take memory.
+pub const PAGE_BYTES: usize = 32 << 10;
+/// Each mailbox is its state, followed by its bytes. Both are read and written in words.
+const WORD_BYTES: usize = size_of::<u64>();
+const REQUESTS_BYTES: usize = 8 << 10;
+const ANSWERS_BYTES: usize = 22 << 10;
 /// The mailboxes begin at one of this many cache lines. If those of all pages began at the same,
 /// they would compete for a few sets of the cache.
 pub const COLOURS: u8 = ((PAGE_BYTES - REQUESTS_BYTES - ANSWERS_BYTES) / LINE_BYTES) as u8;
@@ -72,10 +74,10 @@ impl Page {
     pub fn mailboxes(self: Arc<Page>, colour: u8) -> [Mailbox; 2] {
         let first = (1 + usize::from(colour % COLOURS)) * LINE_BYTES;
         [(first, REQUESTS_BYTES), (first + REQUESTS_BYTES, ANSWERS_BYTES)].map(|(offset, bytes)| {
-            assert!(offset + bytes <= PAGE_BYTES && offset % STATE_BYTES == 0);
+            assert!(offset + bytes <= PAGE_BYTES && offset % WORD_BYTES == 0);
             // SAFETY: that has shown the offset to be within the mapping.
             let state = unsafe { self.0.add(offset) }.cast();
-            Mailbox { state, capacity: bytes - STATE_BYTES, _page: self.clone() }
+            Mailbox { state, capacity: bytes - WORD_BYTES, _page: self.clone() }
         })
     }
 }
@@ -120,12 +122,13 @@ impl Hint {
 impl Mailbox {
     #[inline]
     #[allow(unsafe_code)]
-    fn parts(&self) -> (&AtomicU64, &[AtomicU8]) {
+    fn parts(&self) -> (&AtomicU64, &[AtomicU64]) {
         // SAFETY: `Page::mailboxes` has checked that both are aligned, and lie apart within the page.
         // Atomics may have any value, and may be changed by others while they are borrowed.
         unsafe {
-            let bytes = NonNull::slice_from_raw_parts(self.state.add(1).cast(), self.capacity);
-            (self.state.as_ref(), bytes.as_ref())
+            let words =
+                NonNull::slice_from_raw_parts(self.state.add(1), self.capacity / WORD_BYTES);
+            (self.state.as_ref(), words.as_ref())
         }
     }
 
@@ -138,12 +141,13 @@ impl Mailbox {
     /// that were `sent` by socket. Returns how many bytes it held before.
     #[inline]
     pub(super) fn post(&self, new: &[u8], sent: u32) -> Option<usize> {
-        let (state, bytes) = self.parts();
+        let (state, words) = self.parts();
         let before = state.load(Acquire);
         let held = (before & LENGTH) as usize;
-        let room = bytes.get(held..held + new.len());
-        let room = room.filter(|_| before & !LENGTH == u64::from(sent) << 32 | OPEN)?;
-        room.iter().zip(new).for_each(|(to, &byte)| to.store(byte, Relaxed));
+        if held + new.len() > self.capacity || before & !LENGTH != u64::from(sent) << 32 | OPEN {
+            return None;
+        }
+        store(words, held, new);
         state.compare_exchange(before, before + new.len() as u64, Release, Relaxed).ok()?;
         Some(held)
     }
@@ -167,12 +171,74 @@ impl Mailbox {
     /// Fills `out` with bytes that it held when it was [closed](Self::close).
     #[inline]
     pub(super) fn copy(&self, from: usize, out: &mut [u8]) {
-        out.iter_mut().zip(&self.parts().1[from..]).for_each(|(to, byte)| *to = byte.load(Relaxed));
+        load(self.parts().1, from, out);
     }
 
     /// Empties a closed mailbox, whose reader has `received` so many bytes by socket.
     #[inline]
     pub(super) fn reset(&self, received: u32, is_open: bool) {
         self.parts().0.store(u64::from(received) << 32 | if is_open { OPEN } else { 0 }, Release);
+    }
+}
+
+/// Writes `bytes` from the byte offset `at`. Those before it keep their values, since a reader may be
+/// copying them. The rest of the last word is overwritten.
+#[inline]
+fn store(words: &[AtomicU64], at: usize, bytes: &[u8]) {
+    let skew = at % WORD_BYTES;
+    let (head, rest) = bytes.split_at(bytes_to_word_boundary(at).min(bytes.len()));
+    if !head.is_empty() {
+        let first = &words[at / WORD_BYTES];
+        let mut word = first.load(Relaxed).to_ne_bytes();
+        word[skew..skew + head.len()].copy_from_slice(head);
+        first.store(u64::from_ne_bytes(word), Relaxed);
+    }
+    let (words, (whole, tail)) = (&words[at.div_ceil(WORD_BYTES)..], rest.as_chunks());
+    words.iter().zip(whole).for_each(|(to, &word)| to.store(u64::from_ne_bytes(word), Relaxed));
+    if !tail.is_empty() {
+        let mut word = [0; WORD_BYTES];
+        word[..tail.len()].copy_from_slice(tail);
+        words[whole.len()].store(u64::from_ne_bytes(word), Relaxed);
+    }
+}
+
+/// Fills `out` from the byte offset `at`.
+#[inline]
+fn load(words: &[AtomicU64], at: usize, out: &mut [u8]) {
+    let bytes_of = |word: &AtomicU64| word.load(Relaxed).to_ne_bytes();
+    let (head, rest) = out.split_at_mut(bytes_to_word_boundary(at).min(out.len()));
+    if !head.is_empty() {
+        head.copy_from_slice(&bytes_of(&words[at / WORD_BYTES])[at % WORD_BYTES..][..head.len()]);
+    }
+    let (words, (whole, tail)) = (&words[at.div_ceil(WORD_BYTES)..], rest.as_chunks_mut());
+    whole.iter_mut().zip(words).for_each(|(to, word)| *to = bytes_of(word));
+    if !tail.is_empty() {
+        tail.copy_from_slice(&bytes_of(&words[whole.len()])[..tail.len()]);
+    }
+}
+
+#[inline]
+fn bytes_to_word_boundary(at: usize) -> usize {
+    at.next_multiple_of(WORD_BYTES) - at
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_come_out_as_they_went_in_however_both_are_split() {
+        let bytes: Vec<u8> = (1..=32).collect();
+        for length in 0..=bytes.len() {
+            for (stored, loaded) in (0..=length).flat_map(|a| (0..=length).map(move |b| (a, b))) {
+                let words = [u64::MAX; 4].map(AtomicU64::new);
+                store(&words, 0, &bytes[..stored]);
+                store(&words, stored, &bytes[stored..length]);
+                let mut out = vec![0; length];
+                load(&words, 0, &mut out[..loaded]);
+                load(&words, loaded, &mut out[loaded..]);
+                assert_eq!(out, bytes[..length]);
+            }
+        }
     }
 }
