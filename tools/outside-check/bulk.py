@@ -27,7 +27,7 @@ from tree_faults import TreeFaults
 from workloads import Clients
 
 BLOBS = 96
-# On both sides of the least that is compressed, and of a mailbox's room for requests.
+# On both sides of the least that is compressed. Two of the longest overflow a mailbox of requests.
 DATA_BYTES = [0, 9, 200, 480, 520, 900, 960, 1030, 4096, 4096]
 ZSTANDARD_FRAME = b"\x28\xb5\x2f\xfd"
 # Each importer has the names that begin with one of these, and so needs one partition.

@@ -142,7 +142,7 @@ async fn requests_and_answers_larger_than_the_local_socket_get_through() {
 async fn work(frontends: &[Namespace], round: u32) {
     let one = async |(number, frontend): (u64, &Namespace)| {
         for step in 0..10 {
-            // Every fifth is too long for a mailbox of requests, once a few are on their way together.
+            // Every fifth is long.
             let tail = if step % 5 == 0 { "n".repeat(230) } else { String::new() };
             let paths = [0, 1, 2, 3].map(|it| format!("/acme/{round}-{number}-{step}-{it}{tail}"));
             let ids = join_all(paths.iter().map(|path| frontend.create(path, number))).await;

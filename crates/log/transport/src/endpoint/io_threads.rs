@@ -28,8 +28,6 @@ const READ_AHEAD_BYTES: usize = 2 << 10;
 const WRITE_BEHIND_BYTES: usize = 16 << 10;
 /// An empty buffer is freed if it is larger.
 const KEPT_BYTES: usize = 512;
-/// Waking a thread is a small part of the cost of ringing this many bells.
-const BELLS_WORTH_A_THREAD: usize = 32;
 
 /// The event loop's side of the threads. Dropping it stops them.
 pub struct IoThreads {
@@ -37,12 +35,10 @@ pub struct IoThreads {
     ready: Arc<Mutex<Vec<Readiness>>>,
     /// The event loop's reads of clients' sockets, delegated or not.
     reads: Meter,
-    /// The bells that this round has left to the threads.
-    bells: Vec<Arc<Bell>>,
-    /// Whether the last of the reads found the event loop busy.
+    /// Whether the last of those found it busy.
     is_busy: bool,
-    /// The thread that was last given bells.
-    ringer: usize,
+    /// For each thread, the bells that this round has to ring.
+    bells: Vec<Vec<Arc<Bell>>>,
 }
 
 /// What the event loop has for one thread to do.
@@ -88,8 +84,8 @@ impl IoThreads {
     /// `event_loop` is woken when there is something to [collect](Self::collect).
     pub fn start(count: usize, event_loop: &Waker) -> io::Result<IoThreads> {
         let reads = Meter::new(Instant::now());
-        let (threads, ready, bells, is_busy, ringer) = Default::default();
-        let mut all = IoThreads { threads, ready, reads, bells, is_busy, ringer };
+        let (threads, bells) = (Vec::new(), vec![Vec::new(); count]);
+        let mut all = IoThreads { threads, ready: Arc::default(), reads, is_busy: false, bells };
         for index in 0..count {
             let poller = Poller::new()?;
             let queue = Arc::new(JobQueue { jobs: Mutex::default(), waker: poller.waker() });
@@ -118,12 +114,12 @@ impl IoThreads {
         self.is_busy
     }
 
-    /// Rings a client's bell. Waking its process costs more than serving it, so the event loop
-    /// leaves that to a thread if it is busy, or if the round has many `answered` connections.
+    /// Rings a client's bell. Waking its process costs more than serving it, so a busy event loop
+    /// leaves that to a thread.
     #[inline]
-    pub fn ring(&mut self, bell: &Arc<Bell>, answered: usize) {
-        match self.is_busy || (answered >= BELLS_WORTH_A_THREAD && !self.threads.is_empty()) {
-            true => self.bells.push(bell.clone()),
+    pub fn ring(&mut self, bell: &Arc<Bell>, token: Token) {
+        match self.is_busy {
+            true => self.bells[token.0 % self.threads.len()].push(bell.clone()),
             false => bell.ring(),
         }
     }
@@ -143,12 +139,10 @@ impl IoThreads {
 
     /// Has the threads do what this round has given them.
     pub fn flush(&mut self) {
-        let threads = (self.bells.len() / BELLS_WORTH_A_THREAD).min(self.threads.len()).max(1);
-        let each = self.bells.len().div_ceil(threads);
-        while !self.bells.is_empty() {
-            let bells = self.bells.split_off(self.bells.len().saturating_sub(each));
-            self.ringer = (self.ringer + 1) % self.threads.len();
-            lock(&self.threads[self.ringer].jobs).push(Job::Ring(bells));
+        for (thread, bells) in self.threads.iter().zip(&mut self.bells) {
+            if !bells.is_empty() {
+                lock(&thread.jobs).push(Job::Ring(bells.split_off(0)));
+            }
         }
         let has_jobs = |thread: &&Arc<JobQueue>| !lock(&thread.jobs).is_empty();
         self.threads.iter().filter(has_jobs).for_each(|thread| thread.waker.wake());

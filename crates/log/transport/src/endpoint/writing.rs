@@ -31,10 +31,9 @@ impl Endpoint {
             Some(Party::Node(link)) => link.class as u8,
             _ => u8::MAX,
         });
-        let answered = dirty.len();
         for key in dirty.drain(..) {
             let unfinished = if overdue_budget == 0 { &mut passed_over } else { &mut cut_short };
-            match self.write(key, answered, &mut overdue_budget) {
+            match self.write(key, &mut overdue_budget) {
                 Ok(has_more) => unfinished.extend(has_more.then_some(key)),
                 Err(error) => self.close(key, error.into()),
             }
@@ -43,8 +42,8 @@ impl Endpoint {
         passed_over.into_iter().chain(cut_short).for_each(|key| self.mark_dirty(key));
     }
 
-    /// Says whether the connection has more that its socket might take. The round has `answered` so many.
-    fn write(&mut self, key: Key, answered: usize, overdue_budget: &mut usize) -> io::Result<bool> {
+    /// Says whether the connection has more that its socket might take.
+    fn write(&mut self, key: Key, overdue_budget: &mut usize) -> io::Result<bool> {
         let Some(connection) = self.connections.get_mut(key).filter(|it| it.dirty) else {
             return Ok(false);
         };
@@ -57,7 +56,7 @@ impl Endpoint {
             connection.blocked = connection.stream.write(&mut connection.outbox, most, sent)?;
             let Stream { socket, delegated, local, .. } = &mut connection.stream;
             if let Some(bell) = local.as_mut().and_then(Local::take_ring) {
-                self.io_threads.ring(bell, answered);
+                self.io_threads.ring(bell, Token(key));
             }
             if connection.blocked && socket.is_local() && delegated.is_none() {
                 self.poller.watch_writes_too(socket, Token(key))?;

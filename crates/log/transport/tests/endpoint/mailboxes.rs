@@ -140,7 +140,7 @@ fn bytes_keep_their_order_between_two_threads_whichever_way_they_go() {
         scope.spawn(move || {
             let mut rng = SmallRng::seed_from_u64(1);
             while !left.is_empty() {
-                let most = if rng.random_ratio(1, 100) { 7000 } else { 300 };
+                let most = if rng.random_ratio(1, 100) { 30_000 } else { 300 };
                 let piece = &left[..rng.random_range(1..most).min(left.len())];
                 left = &left[sidecar.write(piece, |it| { near }.write(it)).unwrap().bytes..];
                 if rng.random_ratio(1, 20) {
@@ -195,7 +195,7 @@ fn requests_and_answers_of_every_size_arrive_in_order_at_a_busy_sidecar() {
     eventually(|| {
         chatter(&mut node, &mut crowd);
         for _ in 0..3 {
-            let word = words.len().to_string().repeat([1, 40, 9, 3000, 2][words.len() % 5]);
+            let word = words.len().to_string().repeat([1, 40, 9, 12_000, 2][words.len() % 5]);
             posted += usize::from(caller.say(&word));
             node.endpoint.answer(caller.conn, word.as_bytes());
             answers.extend_from_slice(word.as_bytes());
@@ -228,16 +228,38 @@ fn a_request_is_served_though_its_sidecar_goes_quiet_or_its_client_leaves() {
     node.until(|node| node.heard.closed == [conn]);
     assert_eq!(node.heard.said.iter().filter(|(it, _)| *it == conn).count(), 1 + count);
 
-    // The sidecar next looks when it is no longer busy, and nothing but the mailbox can wake it.
-    let count = say(&mut staying, &mut node, &mut crowd);
-    std::thread::sleep(Duration::from_millis(150));
+    // The crowd falls silent, and nothing but the mailbox can wake the sidecar. Every request is served
+    // until it stops polling, and so is the one that it finds as it stops.
+    let mut count = say(&mut staying, &mut node, &mut crowd);
     eventually(|| {
-        node.endpoint.wait(Some(Instant::now() + Duration::from_secs(40))).unwrap();
-        node.endpoint.receive(&mut node.heard);
-        node.endpoint.flush();
-        staying.said(&node).len() == count
+        eventually(|| {
+            node.endpoint.wait(Some(Instant::now() + Duration::from_secs(40))).unwrap();
+            node.endpoint.receive(&mut node.heard);
+            node.endpoint.flush();
+            staying.said(&node).len() == count
+        });
+        count += 1;
+        !staying.say("by socket in the end")
     });
-    assert!(!staying.say("by socket again"));
+}
+
+#[test]
+fn a_stall_of_a_busy_sidecar_closes_no_mailbox_and_a_window_of_requests_fits_in_one() {
+    let (mut node, mut crowd) = crowded_sidecar();
+    let mut caller = LocalCaller::new(&mut node);
+    let request = "r".repeat(100);
+    // On a slow machine the crowd may not have kept it busy, and then this begins again.
+    eventually(|| {
+        chatter(&mut node, &mut crowd);
+        if !caller.say(&request) {
+            return false;
+        }
+        std::thread::sleep(Duration::from_millis(150));
+        (0..3).for_each(|_| node.turn());
+        (0..64).all(|_| caller.say(&request))
+    });
+    caller.say("last");
+    node.until(|node| caller.said(node).last() == Some(&"last"));
 }
 
 #[test]
@@ -245,7 +267,7 @@ fn a_client_whose_page_is_all_noise_is_cut_off_and_harms_nobody_else() {
     let (mut node, mut crowd) = crowded_sidecar();
     for seed in 0..20 {
         let (mut vandal, offered) = LocalCaller::offered(&mut node, &greeting());
-        let (file, mut noise) = (File::from(offered[0].try_clone().unwrap()), [0xff; 8 << 10]);
+        let (file, mut noise) = (File::from(offered[0].try_clone().unwrap()), [0xff; 32 << 10]);
         if seed > 0 {
             SmallRng::seed_from_u64(seed).fill(&mut noise[..]);
         }
@@ -267,7 +289,7 @@ fn a_false_length_yields_nothing_that_was_in_the_readers_buffer() {
     let (offer, mut offered, mut sidecar) = (Offer::new(0).unwrap(), Vec::new(), Bypass::default());
     offer.send(&near, b"reply").unwrap();
     mailbox::receive_with_offer(&far, &mut [0; 8], &mut offered).unwrap();
-    File::from(offered.remove(0)).write_all_at(&[0xff; 8 << 10], 0).unwrap();
+    File::from(offered.remove(0)).write_all_at(&[0xff; 32 << 10], 0).unwrap();
     offer.conclude(&mut sidecar);
     let mut buffer = vec![0; 64 << 10];
     let count = sidecar.read(&mut buffer, |_| Err(ErrorKind::WouldBlock.into())).unwrap();
