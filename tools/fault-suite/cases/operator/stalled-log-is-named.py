@@ -1,14 +1,15 @@
-"""`gridlog health` must say `log_stalled` if a node leads and no slot is chosen, and its remedy must work.
+"""`gridlog health` must say `log_stalled` if no slot is chosen, and its remedy must work.
 
 The disks of two acceptors of three hang, which is another trouble to mend first. With CAUSE=link, the links
-between the proxy leaders and the acceptors lose every large packet, and a large write is sent. CONTROL=1
-leaves out the fault, and demands that the log is not called stalled.
+between the proxy leaders and the acceptors lose every large packet, and a large write is sent. With
+CAUSE=election, the leader is killed once the disks hang, so that its successor waits for them to promise.
+CONTROL=1 leaves out the fault, and demands that the log is not called stalled.
 """
 
 import contextlib
 import os
 
-from harness.case import CONTROL, main, need_luck, within
+from harness.case import CONTROL, main, within
 from harness.cluster import Hosts
 from harness.disks import hung_disks, own_disk
 from harness.network import cut, heal
@@ -24,6 +25,15 @@ def bad_links(cluster):
     cluster.attempt("import", "-", "--into", "/v", "--timeout", "1", input=listing)
     yield
     heal()
+
+
+@contextlib.contextmanager
+def hung_election(cluster, hung):
+    leader = cluster.leader()
+    with hung_disks(cluster, *hung):
+        cluster.kill(leader)
+        yield
+    cluster.start(leader)
 
 
 def scenario():
@@ -42,9 +52,9 @@ def scenario():
 
         if CONTROL:
             return bool(within(5, is_named)), f"with no fault, health named {sorted(seen)}"
-        with bad_links(cluster) if os.environ.get("CAUSE") == "link" else hung_disks(cluster, *hung):
+        faults = {"link": bad_links(cluster), "election": hung_election(cluster, hung)}
+        with faults.get(os.environ.get("CAUSE"), hung_disks(cluster, *hung)):
             if not within(PATIENCE_S, is_named):
-                need_luck("no_leader" not in seen, "the leader stepped down first")
                 return True, f"the log stands still, and health named only {sorted(seen)}"
         is_mended = within(PATIENCE_S, cluster.is_well) and cluster.once("create", 20, path="/v/after")["ok"]
         return not is_mended, f"health named {sorted(seen)}, and once the cause is mended it says {cluster.health()}"

@@ -342,6 +342,17 @@ fn replicas_without_new_slots_are_cut_off_if_the_log_goes_on_and_otherwise_show_
 }
 
 #[test]
+fn a_log_that_stands_still_is_stalled_during_an_election_too() {
+    let mut reports = Reports::new();
+    reports.status("leader-0").leader.as_mut().unwrap().leading = false;
+    reports.expect(Severity::Critical, &["no_leader the leaders"]);
+    for name in ["replica-0-0", "replica-0-1", "replica-1-0", "replica-1-1"] {
+        reports.replica(name).starved_for = LONG;
+    }
+    reports.expect(Severity::Critical, &["no_leader the leaders", "log_stalled the log"]);
+}
+
+#[test]
 fn an_idle_shard_that_hears_no_proxy_leader_is_not_down_while_it_can_fetch_slots() {
     for (also_cut, severity) in [
         (Role::Proxy, Severity::Warning),

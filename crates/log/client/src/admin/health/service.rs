@@ -38,9 +38,9 @@ fn unfinished_upgrade(survey: &Survey) -> Option<Finding> {
     (shared > format).then(|| Finding::new(Kind::UpgradeUnfinished, "the log", detail))
 }
 
-/// Whatever keeps a leader from filling slots shows at the replicas that have all it has committed.
+/// Whatever keeps slots from being chosen shows at the replicas that have all that is committed. That
+/// includes an election that does not end, since the same fault may or may not cost the leader its ballot.
 fn stall(survey: &Survey) -> Option<Finding> {
-    survey.leader()?;
     let replicas = survey.up().filter_map(|(.., status)| status.replica.as_ref());
     let current = replicas.filter(|it| it.serving && !is_left_behind(survey, it));
     let stalled = current.map(|it| it.starved_for).min().filter(|&it| it > STALL)?;
