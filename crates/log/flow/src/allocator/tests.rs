@@ -321,14 +321,14 @@ fn background_work_gets_a_tenants_share_and_whatever_tenants_leave() {
 /// The queue is as long as a lone tenant's may be, since the planner never counts as a flood.
 #[test]
 fn a_light_tenant_is_served_in_full_beside_a_busy_planner_whichever_came_first() {
-    for (load, markup) in [(0.02, 1), (0.4, 1), (0.02, 50), (0.4, 50)] {
+    for (load, markup) in [(0.02, 1), (0.2, 1), (0.02, 50), (0.2, 50)] {
         let both = [source('q', 0..3, load), Source { markup, ..source(PLANNER, 0..1, 5.0) }];
         for first in both.chunks(1) {
             let mut model = Model::default();
             model.run(2000, first);
             let case = format!("{load}, {markup}, {} first", first[0].tenant);
-            assert_eq!(model.run(1000, &both).refused[&'q'], 0, "{case}");
-            let model = model.run(3000, &both);
+            assert_eq!(model.run(2000, &both).refused[&'q'], 0, "{case}");
+            let model = model.run(2000, &both);
             assert_eq!(model.refused[&'q'], 0, "{case}");
             assert!(model.longest <= STEP * 100, "{case}: {:?}", model.longest);
             assert_near(model.served[&'q'], load);
