@@ -27,6 +27,6 @@ The case is as it was in 0.3.0, so it still retries that outcome.
 **The handover was the end of a campaign, and not of a term.** If a proxy leader is silent for 100 ms just after the disks hang, the leader takes a new ballot, since it has not yet heard that the disks are slow.
 The promises then wait for the hung disks, so no node leads from the first second on, and after `stalled_work`, which is 10 s, the candidate invites a standby. Stopping the proxy leaders for 300 ms at that moment gave just
 that in one run of one: `no_leader` and `disk_stalled`, and a handover after about 10 s. So `health` was right, and the retry is one of a fault that landed badly.
-The limit of eight misses stays.
+The limit of eight misses stays. `health` has since [been changed](bugs/stalled-log-is-named.md) to name the stall in that state too, and the retry is gone.
 
 `service_is_normal_2_s_after_a_replica_is_back_from_a_long_absence` runs all its seeds, and fails on any violation other than its bug's.
