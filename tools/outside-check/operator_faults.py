@@ -120,7 +120,8 @@ class OperatorFaults(Faults):
     def import_tree(self):
         """An import meets a crash, and is run again if it stops. Each entry must be there once."""
         volume, listing = f"/imported-{self.recorder.now():.0f}", self.cluster.folder / f"{self.recorder.now():.0f}.list"
-        listing.write_text("".join(f"f {n} 644 0 1 d{n // 100}/f{n}\nf 1 644 0 1 forged\0" for n in range(IMPORTED_FILES)))
+        # The record `/` says that the first name is meant, though it looks like several records.
+        listing.write_text("/\0" + "".join(f"f {n} 644 0 1 d{n // 100}/f{n}\nf 1 644 0 1 forged\0" for n in range(IMPORTED_FILES)))
         if not self.order("import", listing.as_posix(), "--into", volume, crash=True):
             self.order("import", listing.as_posix(), "--into", volume)
         listing.unlink()
