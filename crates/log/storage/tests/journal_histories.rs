@@ -190,6 +190,44 @@ fn a_save_whose_sync_failed_is_not_taken_for_damage_while_it_waits_for_room() {
     }
 }
 
+/// The sync of slots 4 to 8 has failed, the disk is full at the restart, and the cache has then dropped them.
+fn with_a_lost_save(seed: u64) -> (MemFs, Journal<MemFs>) {
+    let fs = MemFs::new();
+    fs.make_harsh(seed);
+    let (mut journal, _) = open(&fs, 0).unwrap();
+    journal.append(LOG, &slots(1..=3)).unwrap();
+    fs.fail_sync_after(Some(0));
+    journal.append(LOG, &slots(4..=8)).unwrap_err();
+    fs.set_capacity(Some(fs.used_bytes()));
+    let (journal, _) = open(&fs, 0).unwrap();
+    fs.drop_cache();
+    (fs, journal)
+}
+
+#[test]
+fn a_peer_is_given_a_save_whose_sync_failed_while_it_waits_for_room() {
+    for (seed, after) in (0..50).zip((0..8).cycle()) {
+        let (_, mut journal) = with_a_lost_save(seed);
+        let page = journal.read_after(Slot(after), u64::MAX).unwrap().unwrap();
+        assert!(page.values.into_iter().eq(slots(after + 1..=8).into_iter().map(|it| it.1)));
+        assert_eq!((journal.take_damage_count(), journal.is_damaged()), (0, false));
+    }
+}
+
+#[test]
+fn slots_whose_sync_failed_are_not_taken_for_damage_once_a_checkpoint_has_made_their_copy_needless()
+{
+    for (seed, manifest) in (0..50).zip([6, 8].into_iter().cycle()) {
+        let (fs, mut journal) = with_a_lost_save(seed);
+        journal.keep_past(Slot(0), u64::MAX);
+        journal.advance_manifest_slot(Slot(manifest))(&mut |_| Ok(())).unwrap();
+        fs.set_capacity(None);
+        journal.append(LOG, &slots(9..=10)).unwrap();
+        assert!(journal.read_after(Slot(0), u64::MAX).unwrap().unwrap().values.len() >= 3);
+        assert_eq!((journal.take_damage_count(), journal.durable()), (0, Slot(10)));
+    }
+}
+
 #[test]
 fn restarts_do_not_pile_up_copies() {
     let fs = MemFs::new();

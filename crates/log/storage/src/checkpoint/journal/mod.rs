@@ -16,6 +16,7 @@ mod segment;
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogId, Slot};
@@ -44,6 +45,8 @@ pub struct Journal<F: Fs> {
     open: Option<F::File>,
     /// The last save that was replayed, until it has been copied. Nothing is appended meanwhile.
     uncopied: Vec<(Slot, Value)>,
+    /// The slots of that save that were never copied, since the manifest covered them. The disk may lack them.
+    unproven: Range<Slot>,
     /// Segments whose slots are all in later ones. They are removed once `uncopied` is durable.
     replaced: Vec<Name>,
     /// Segments that could not be replayed. They are removed before a new slot is appended.
@@ -90,6 +93,11 @@ impl<F: Fs> Journal<F> {
     /// them may be the one that really holds them, so none of those may go meanwhile.
     fn in_doubt(&self) -> &[(Slot, Value)] {
         &self.uncopied[self.uncopied.partition_point(|(slot, _)| *slot <= self.manifest_slot)..]
+    }
+
+    /// Where the save that awaits its copy begins. Only the cache may have it, so it is not read from its file.
+    fn first_uncopied(&self) -> Slot {
+        self.uncopied.first().map_or(Slot::MAX, |&(slot, _)| slot)
     }
 
     /// Whether a read gave `EIO` while the journal was opened. It may reach further another time.
@@ -207,7 +215,9 @@ impl<F: Fs> Journal<F> {
     /// Makes the last save that was replayed durable. Returns false if the disk has no room.
     fn finish_copy(&mut self) -> io::Result<bool> {
         let mut slots = std::mem::take(&mut self.uncopied);
-        slots.retain(|(slot, _)| *slot > self.manifest_slot);
+        for (slot, _) in slots.extract_if(.., |(slot, _)| *slot <= self.manifest_slot) {
+            self.unproven = self.unproven.start.min(slot)..slot.next();
+        }
         if let Some(original) = self.segments.back().filter(|_| !slots.is_empty()) {
             match self.save(original.header.name.log, &slots, true) {
                 Err(error) if is_out_of_space(&error) => {
@@ -392,18 +402,24 @@ impl<F: Fs> Journal<F> {
     ) -> io::Result<Option<Page>> {
         let (mut values, mut bytes, mut next) = (Vec::new(), 0, after.next());
         let wants_more = |next, bytes| next <= through && (bytes == 0 || bytes < max_bytes);
+        let first_uncopied = self.first_uncopied();
         // A page that ended with its segment would cost the reader a round trip for the rest.
         while let Some(index) = self.index_of(next).filter(|_| wants_more(next, bytes)) {
             if self.segments[index].is_unread {
                 self.build_index(index)?;
                 continue;
             }
-            self.read_segment(index, next, false, |value, _| {
+            let from = next;
+            let mut take = |value: Value| {
                 bytes += value.size_bytes() as u64;
                 values.push(value);
                 next = next.next();
-                wants_more(next, bytes)
-            })?;
+                wants_more(next, bytes) && next < first_uncopied
+            };
+            match self.uncopied.binary_search_by_key(&from, |&(slot, _)| slot) {
+                Ok(at) => _ = take(self.uncopied[at].1.clone()),
+                Err(_) => self.read_segment(index, from, false, |value, _| take(value))?,
+            }
         }
         let more = self.index_of(next).is_some();
         self.is_followed |= !more && !values.is_empty();
@@ -418,8 +434,8 @@ impl<F: Fs> Journal<F> {
         mut after: Slot,
         mut max_bytes: u64,
     ) -> io::Result<Option<Slot>> {
-        // Only the cache may have a save that awaits its copy, and a check would evict it.
-        let in_doubt = self.uncopied.first().map_or(Slot::MAX, |&(slot, _)| slot);
+        // A check would evict that save from the cache.
+        let in_doubt = self.first_uncopied();
         while max_bytes > 0 {
             let is_left = |it: &Segment| {
                 (self.manifest_slot.next()..in_doubt).contains(&it.last)
@@ -492,9 +508,11 @@ impl<F: Fs> Journal<F> {
         });
         match read {
             Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => {
-                tracing::error!("the file {} is damaged at slot {at}: {error}", segment.name());
                 segment.damaged_at = Some(at);
-                self.damage_count += 1;
+                if !self.unproven.contains(&at) {
+                    tracing::error!("the file {} is damaged at slot {at}: {error}", segment.name());
+                    self.damage_count += 1;
+                }
                 Ok(())
             }
             other => other,
