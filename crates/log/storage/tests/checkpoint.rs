@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use gridlog_protocol::wire::catch_up::FileId;
 use gridlog_protocol::wire::value::{Stamp, Value};
 use gridlog_protocol::{ClusterId, ShardId, Slot};
+use gridlog_storage::checkpoint::packed_away::{self, PackedAway};
 use gridlog_storage::checkpoint::{
     Files, Floors, Journal, Manifest, Owner, SNAPSHOT_FORMAT, is_damage, room_to_checkpoint,
 };
@@ -335,4 +336,21 @@ fn the_room_for_a_checkpoint_counts_the_journal_that_the_manifest_does_not_cover
     files.write_manifest(manifest, &mut |_| Ok(())).unwrap();
     let live = largest + 2 * journal.bytes_after(Slot(150));
     assert!((live..live + 2 * SEGMENT_BYTES).contains(&room_to_checkpoint(&fs).unwrap()));
+}
+
+#[test]
+fn segments_that_are_newer_than_the_record_of_packing_count_as_packed_to_the_utmost() {
+    let fs = MemFs::new();
+    let (mut journal, _) = open(&fs, 0);
+    journal.append(None, &slots(1..=200)).unwrap();
+    let plain = room_to_checkpoint(&fs).unwrap();
+    let room = |through, bytes| {
+        packed_away::record(&fs, Some(PackedAway { through: Slot(through), bytes })).unwrap();
+        room_to_checkpoint(&fs).unwrap()
+    };
+    assert_eq!(
+        [room(200, 50), room(0, 50), room(200, 1 << 40)],
+        [plain + 100, 4 * plain, 4 * plain]
+    );
+    assert!((plain * 5 / 2..plain * 3).contains(&room(100, 50)));
 }

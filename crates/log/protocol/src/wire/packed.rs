@@ -25,7 +25,7 @@ use super::value::{Batch, Broadcast, ShardRecords};
 use crate::{LogFormat, NodeId, ShardId, codec};
 
 /// What compresses better than this is padded.
-const MOST_GAIN: usize = 4;
+pub const MOST_GAIN: usize = 4;
 /// Zstandard takes several microseconds to begin, and gains little on fewer bytes.
 const LEAST_COMPRESSED_BYTES: usize = 512;
 /// Bytes that lose less than this fraction are not worth the time, which on some loads would set the rate.

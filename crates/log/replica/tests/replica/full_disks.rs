@@ -7,10 +7,12 @@ use std::time::Duration;
 use gridlog_kv::{Op, partition_of};
 use gridlog_protocol::wire::catch_up::Question;
 use gridlog_protocol::wire::message::{Message, ToReplica};
+use gridlog_protocol::wire::packed::pack;
 use gridlog_protocol::wire::value::Body;
 use gridlog_protocol::*;
 use gridlog_replica::Tuning;
 use gridlog_storage::Fs;
+use gridlog_storage::checkpoint::{packed_away, room_to_checkpoint};
 
 use crate::log::Log;
 use crate::shard::Shard;
@@ -232,4 +234,37 @@ fn a_checkpoint_fits_after_a_crash_between_a_grown_snapshot_and_its_manifest() {
     shard.run_until(|_| fs.used_bytes() > before + 50_000);
     shard.restart(0);
     shard.run_until(|shard| shard.nodes[0].reported == shard.log.end());
+}
+
+/// A replica with 400,000 bytes of new values in a journal of packed slots.
+fn with_a_packed_journal() -> Shard {
+    let mut shard = Shard::new(1);
+    (shard.nodes[0].tuning, shard.nodes[0].tuning.segment_bytes) = (Tuning::default(), 8000);
+    shard.restart(0);
+    for key in (0..50).map(u32::to_le_bytes) {
+        shard.log.write(Op::Put { key: &key, value: &[1; 8000] });
+        let value = shard.log.values.last_mut().unwrap();
+        value.body = Body::Batches(pack(value.batches().to_vec(), LogFormat::V6));
+    }
+    shard.run_until(|shard| shard.nodes[0].reported == shard.log.end());
+    shard
+}
+
+#[test]
+fn the_folder_of_a_replica_shows_the_room_that_its_packed_journal_needs() {
+    let fs = with_a_packed_journal().nodes[0].fs.clone();
+    assert!(fs.used_bytes() < 150_000);
+    let room = room_to_checkpoint(&fs).unwrap();
+    assert!((800_000..900_000).contains(&room), "{room}");
+    fs.damage(packed_away::NAME, 0).unwrap();
+    assert!(room_to_checkpoint(&fs).unwrap() >= room, "a record that is lost must not lower it");
+}
+
+#[test]
+fn a_checkpoint_ends_the_need_for_that_room() {
+    let mut shard = with_a_packed_journal();
+    shard.nodes[0].tuning = Tuning::tiny();
+    shard.restart(0);
+    put_and_checkpoint(&mut shard, b"resident", 8000);
+    shard.run_until(|shard| shard.nodes[0].fs.open(packed_away::NAME).is_err());
 }

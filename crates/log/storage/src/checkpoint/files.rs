@@ -13,7 +13,7 @@ use super::retained::{self, Retained};
 use super::stream::{Draft, FileMeter, FileReader, FileWriter, Header, Pace, Stride, shrink};
 use super::{
     Floors, Origin, Owner, Unreadable, Verdict, fatal, is_damage, journal, label, never_damage,
-    spool,
+    packed_away, spool,
 };
 use crate::frame::BadFrame;
 use crate::fs::{is_out_of_space, is_unreadable, read_around_errors};
@@ -420,7 +420,7 @@ impl<F: Fs> Files<F> {
     /// Removes all data but the journal. The next load replays the journal if it continues from the
     /// manifest that is there by then.
     pub fn wipe_snapshots(&self) -> io::Result<()> {
-        self.remove_all_but(|name| name.starts_with(journal::PREFIX))
+        self.remove_all_but(|name| name.starts_with(journal::PREFIX) || name == packed_away::NAME)
     }
 
     fn remove_all_but(&self, stays: impl Fn(&str) -> bool) -> io::Result<()> {

@@ -8,6 +8,7 @@
 //! journal-FIRST-SERIAL-LOG  the slots after B
 //! state-hash                a hash of the state at a recent slot, to check a replay against
 //! high-water                the highest slot that has been durable, to notice a lost end
+//! packed-away               how much larger the journal is once unpacked
 //! sound                     an empty file, whose name is the verdict on the state
 //! spare-NAME                an old version of NAME, which its next version will overwrite
 //! retained-NAME-HASH        an old version of NAME, which a peer is copying
@@ -39,6 +40,7 @@ mod label;
 mod manifest;
 mod note;
 mod origin;
+pub mod packed_away;
 mod retained;
 mod room;
 mod scrub;
