@@ -1,6 +1,6 @@
 # full-log-stops-lists
 
-This bug is open only for the usage of a directory with over 16 holders. It was found by an independent test of the clients.
+It was found by an independent test of the clients.
 
 **How it shows.** While the log is full, `ls`, `quota get`, `du` and `export` of a split directory time out. `stat` works, and so do all four on a whole directory.
 
@@ -21,6 +21,9 @@ An independent review found that replicas, which check a sidecar's queries again
 
 Our first version mended only `ls` and `export`. A new client knows no holders, so its `quota_get` went on to a count. It now reads once more, from the holders that the first read has named.
 
-**Still open.** The home partition counts a directory with over 16 holders by logged messages. The client would have to ask all the holders instead, and cannot tell a full log from a slow one until its time is up.
+**Over 16 holders** stayed open for a turn. The home partition counts such a directory by logged messages, and we thought that a client could not tell a full log from a slow one until its time was up.
+But a batcher whose log has stood still for a second refuses the count, and the session only hid that by retrying. The count is now tentative, and its refusal leads to one read of all the holders. If that fails too, the next count waits as before.
+A new client had no session, so its count never left. The refusal of a session now ends the tentative writes that wait for it.
+A client that wants no retries still gets `unavailable`. That includes the load generator, whose 20,000 counts a second would otherwise become millions of reads in each outage.
 
-**Tests.** The fault case of this name, of which `WIDE=1` is expected to fail. `a_read_of_several_partitions_goes_in_parts_only_while_the_log_is_stuck` and `parts_that_are_not_logged_share_a_name_only_if_they_are_of_one_slot`.
+**Tests.** The fault case of this name, and `a_count_that_is_refused_gives_way_to_a_read_of_all_the_holders`. `a_read_of_several_partitions_goes_in_parts_only_while_the_log_is_stuck` and `parts_that_are_not_logged_share_a_name_only_if_they_are_of_one_slot`.

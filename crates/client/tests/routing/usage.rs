@@ -1,5 +1,6 @@
 //! The `quota_get` of a split directory, as one logged read.
 
+use gridlog_client::Failure;
 use gridlog_client::api::{Answer, Op, Quota, Redirect, Reply};
 use gridlog_client::routing::RouteCache;
 use gridlog_protocol::PartitionId;
@@ -49,4 +50,33 @@ fn parts_that_lack_a_new_holder_give_no_answer_and_the_next_read_asks_it() {
     script.reply_in_parts(&[part_of_home(&[1, 2, 3]), part_of_holder(3), part_of_holder(4)]);
     script.expect_request(Transaction(vec![home()]), QUOTA_GET);
     assert_eq!(first_attempt(&cache, QUOTA_GET), LoggedRead(vec![home(), 1, 2, 3]));
+}
+
+/// The count of a directory with too many holders for a read has been refused, as it is while the log is full.
+fn refused_count() -> Script {
+    let mut script = Script::new(&cache(), QUOTA_GET).rerouting();
+    script.expect_request(LoggedRead(vec![home(), 1, 2]), QUOTA_GET);
+    script.reply_in_parts(&[part_of_home(&Vec::from_iter(1..=20))]);
+    script.expect_request(Transaction(vec![home()]), QUOTA_GET);
+    script.deliver(Err(Failure::Unavailable));
+    script.expect_request(LoggedRead(vec![home()]), QUOTA_GET);
+    script
+}
+
+#[test]
+fn a_count_that_is_refused_gives_way_to_a_read_of_all_the_holders() {
+    let (mut script, holders) = (refused_count(), Vec::from_iter(1..=21));
+    script.reply_in_parts(&[part_of_home(&holders)]);
+    script.expect_request(LoggedRead([&[home()], &holders[..]].concat()), QUOTA_GET);
+    script.reply_in_parts(&[vec![part_of_home(&holders)], vec![part_of_holder(2); 21]].concat());
+    assert_eq!(script.outcome(), Ok(Reply::Ok(Answer::Quota(quota(Some(100), 42)))));
+}
+
+#[test]
+fn if_that_read_is_refused_too_the_next_count_is_the_last() {
+    let mut script = refused_count();
+    script.deliver(Err(Failure::Unavailable));
+    script.expect_request(Transaction(vec![home()]), QUOTA_GET);
+    script.deliver(Err(Failure::Unavailable));
+    assert_eq!(script.outcome(), Err(Failure::Unavailable));
 }

@@ -1,7 +1,7 @@
 """While the log is full, a split directory cannot be listed or counted, though "reads go on".
 
 Two replicas are down, so the acceptors' small disks fill. In the control the directory is not split.
-With WIDE=1 it is in 18 partitions, which are too many to be counted by a read.
+With WIDE=1 it is in 18 partitions, so a count is tried before a read.
 """
 
 import os

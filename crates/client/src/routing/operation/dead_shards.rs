@@ -37,6 +37,7 @@ impl Operation {
                 (Some(task), _) => has_rechecked && matches!(task, Task::AskRoutes { .. }),
                 (None, Progress::Page(_)) => !is_page_narrow || !has_rechecked,
                 (None, Progress::Usage(_)) => true,
+                (None, _) if self.is_first_count() => true,
                 (None, _) => !has_rechecked && self.tried.as_ref().is_some_and(leaves_homes),
             }
     }

@@ -67,6 +67,8 @@ pub struct Operation {
     excuse: Failure,
     /// Whether an earlier step may have had an effect, or may yet have one.
     is_in_doubt: bool,
+    /// See [`usage`].
+    was_count_refused: bool,
     counted: Counted,
     rerouting: Rerouting,
     lease_search: LeaseSearch,
@@ -173,6 +175,7 @@ impl Operation {
             setbacks: 0,
             excuse: Failure::Unavailable,
             is_in_doubt: false,
+            was_count_refused: false,
             counted: Counted::default(),
             rerouting: Rerouting::default(),
             lease_search: LeaseSearch::default(),
@@ -222,7 +225,11 @@ impl Operation {
         }
         let is_search = matches!(self.tasks.front(), Some(Task::FindLease { .. }));
         if outcome == Err(Failure::Unavailable) && self.is_tentative() && !is_search {
-            return self.on_dead_shard();
+            return if self.is_first_count() {
+                self.on_count_refused()
+            } else {
+                self.on_dead_shard()
+            };
         }
         match (self.tasks.pop_front(), outcome) {
             (None, Ok(result)) => self.on_result(cache, result),

@@ -3,6 +3,9 @@
 //! It is sent as a logged read to the directory's holders, and their parts are added up. Otherwise the
 //! home partition counts, which takes three trips. But all who wait share one count, so that is the
 //! cheaper way where there are many holders. It is also the way on if anything goes wrong with the read.
+//!
+//! A count needs the log, and a read does not. So a count that is refused gives way to a read of all the holders,
+//! however many they are.
 
 use gridlog_metadata::api::{Answer, Op, Quota, Reply, decode_reply, partition_of};
 use gridlog_protocol::{Participants, PartitionId};
@@ -24,6 +27,21 @@ impl Operation {
             let asked = [partition_of(path)].into_iter().chain(holders.iter().copied());
             self.progress = Progress::Usage(Participants::distinct(asked));
         }
+    }
+
+    /// Whether the attempt is a count that has a read to fall back on.
+    pub(super) fn is_first_count(&self) -> bool {
+        self.needs.homes
+            && self.tasks.is_empty()
+            && !self.was_count_refused
+            && matches!(self.progress, Progress::None | Progress::Count)
+            && matches!(op_of(&self.command), Op::QuotaGet { .. })
+    }
+
+    /// It asks the home partition alone at first, since counts do not keep the cached holders fresh.
+    pub(super) fn on_count_refused(&mut self) {
+        self.was_count_refused = true;
+        self.progress = Progress::Usage([partition_of(op_of(&self.command).path())].into());
     }
 
     /// `result` is that of the logged read, unless it has failed. The home partition was asked first.
@@ -53,7 +71,7 @@ impl Operation {
         {
             self.answer(Ok(Answer::Quota(sum)));
         } else if let [home] = *asked
-            && holders.len() <= self.limits.most_owners_without_counts
+            && (holders.len() <= self.limits.most_owners_without_counts || self.was_count_refused)
             && let all = Participants::distinct([home].into_iter().chain(holders.iter().copied()))
             && all.len() > 1
         {

@@ -120,7 +120,7 @@ impl Session {
         self.requests.submit(call, timeout, token)
     }
 
-    /// Takes a request for which its caller may know another route. If its shard is down and it
+    /// Takes a request for which its caller may know another route. If its shard or the log is down and it
     /// certainly had no effect, it fails at once with [`Failure::Unavailable`]. A session that
     /// diverts any outcomes diverts that one.
     #[inline]

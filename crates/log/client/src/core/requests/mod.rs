@@ -596,6 +596,8 @@ impl Requests {
             && pending.kind == Kind::OpenOwnSession
         {
             self.explain_to_parked(failure);
+        } else if why == Refusal::Unavailable && pending.kind == Kind::OpenOwnSession {
+            self.refuse_tentative_parked(now, on_done);
         } else if why == Refusal::Unavailable
             && !pending.is_in_doubt()
             && let Kind::Write { number, .. } = &mut pending.kind

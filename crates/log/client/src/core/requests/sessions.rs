@@ -5,6 +5,7 @@ use std::time::Duration;
 use gridlog_protocol::{ClientId, Tag, Time};
 
 use super::{Requests, Start};
+use crate::Failure;
 use crate::core::alarm::Alarm;
 use crate::core::link::Link;
 use crate::core::numbering::Numbering;
@@ -54,6 +55,15 @@ impl Requests {
                 self.parked.drain(..).rev().for_each(|tag| self.queue.push_front(tag));
             }
             _ => {}
+        }
+    }
+
+    /// The tentative writes that wait for a session would have been refused as its opening was.
+    pub(super) fn refuse_tentative_parked(&mut self, now: Time, on_done: &mut impl OnDone) {
+        for tag in self.parked.clone() {
+            if self.window.get(tag).is_some_and(|it| it.is_tentative && !it.is_in_doubt()) {
+                self.finish(tag, Err(Failure::Unavailable), now, on_done);
+            }
         }
     }
 
