@@ -15,6 +15,7 @@
 #   SPREAD    the seconds of load before the first fault, in which the volume is spread (default 15)
 #   ABSENCE   the healer's delay in seconds, for shorter runs (default 10)
 #   CORES     the cores on which the victim is started again, such as 0-7
+#   VERIFY    if it is set, `gridlog verify` is timed under the load before the first fault
 #
 # It needs root, jq, curl and nft, and runs in a network namespace of its own.
 # shellcheck disable=SC2086
@@ -46,6 +47,19 @@ prepare() {
   started+=($!)
   bench --seconds "${SPREAD:-15}" --warmup 0
   jq -L scripts -r 'include "report"; "at first: \(line)"' "$scratch/report.json"
+  [[ -z ${VERIFY:-} ]] || verify_under_load
+}
+
+verify_under_load() {
+  local running began outcome
+  bench --seconds 12 --warmup 0 &
+  running=$!
+  sleep 2
+  began=$EPOCHREALTIME
+  "$gridlog" verify &>"$scratch/verify.log" && outcome=agreed || outcome="failed ($(tail -n 1 "$scratch/verify.log"))"
+  outcome+=" after $(jq -n "($EPOCHREALTIME - $began) * 10 | round / 10") s"
+  wait $running
+  jq -L scripts -r --arg outcome "$outcome" 'include "report"; "verify \($outcome): p99 \(p99s), \(lost)"' "$scratch/report.json"
 }
 
 wait_until_healthy() { timeout 600 sh -c "until '$gridlog' health >/dev/null 2>&1; do sleep 0.2; done"; }
@@ -66,7 +80,7 @@ lose() {
   zone=$(ask '.nodes[] | select(.leading).zone')
   nodes=$(ask "[.nodes[] | select(.zone == \"$zone\")] | if \"$victim\" == \"zone\" then .[]
     else first(.[] | select(.name | test(\"^$victim-[0-9]\"))) end")
-  names=$(jq -r .name <<<"$nodes") pids=$(jq .pid <<<"$nodes") begin=$((EPOCHSECONDS + 2))
+  names=$(jq -r .name <<<"$nodes") pids=$(jq .pid <<<"$nodes") begin=$((EPOCHSECONDS + 4))
   bench --seconds $((1 + away + after)) --start-at $begin --warmup 0 &
   running=$!
   sleep "$(jq -n "$begin + 1 - now")"
