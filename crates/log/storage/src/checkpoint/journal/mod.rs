@@ -214,18 +214,19 @@ impl<F: Fs> Journal<F> {
 
     /// Makes the last save that was replayed durable. Returns false if the disk has no room.
     fn finish_copy(&mut self) -> io::Result<bool> {
-        let mut slots = std::mem::take(&mut self.uncopied);
-        for (slot, _) in slots.extract_if(.., |(slot, _)| *slot <= self.manifest_slot) {
-            self.unproven = self.unproven.start.min(slot)..slot.next();
-        }
+        let all = std::mem::take(&mut self.uncopied);
+        let (covered, slots) = all.split_at(all.partition_point(|it| it.0 <= self.manifest_slot));
         if let Some(original) = self.segments.back().filter(|_| !slots.is_empty()) {
-            match self.save(original.header.name.log, &slots, true) {
+            match self.save(original.header.name.log, slots, true) {
                 Err(error) if is_out_of_space(&error) => {
-                    self.uncopied = slots;
+                    self.uncopied = all;
                     return Ok(false);
                 }
                 saved => _ = saved?,
             }
+        }
+        if let Some((first, last)) = covered.first().zip(covered.last()) {
+            self.unproven = first.0..last.0.next();
         }
         self.set_aside.extend(self.replaced.extract_if(.., |it| self.partly_read.contains(it)));
         self.replaced.drain(..).try_for_each(|name| remove(&self.fs, name))?;

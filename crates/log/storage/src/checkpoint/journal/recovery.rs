@@ -39,7 +39,7 @@ impl<F: Fs> Journal<F> {
             segments: VecDeque::new(),
             open: None,
             uncopied: Vec::new(),
-            unproven: Slot::MAX..Slot::MAX,
+            unproven: Default::default(),
             replaced: Vec::new(),
             set_aside: Vec::new(),
             partly_read: Vec::new(),
