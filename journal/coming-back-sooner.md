@@ -107,9 +107,31 @@ The lapse that we followed came in the last seconds of a checkpoint, whose pace 
 **Not built: replaying while the later snapshots are still being read.** An empty stand-in with the snapshot's slot would make the lanes skip a partition until it arrives, and the files would be read in the order of their slots.
 By calculation that saves 5 to 7 s of about 22. But half-parsed snapshots would look like waste to the compaction of memory, and would need a second bound on the change feed.
 
+## A third turn, from the run of the whole target
+
+[That run](the-whole-target.md) rebuilt a replica of 9.5 GB in 130 s, and restarted ten in 29 to 109. We read the samples of the rebuilt replica, of its two peers and of four that restarted.
+
+| Phase of the rebuild | It took, s | Rate | The busiest thread |
+| --- | --- | --- | --- |
+| Copying | 60 | 100 to 250 MB/s, and 160 on average | The source's own, at 55 to 76% |
+| Slots that most snapshots already include | 40 | 3,000 slots a second | The copier's own, at 40 to 84%. It decrypts, unpacks and indexes each slot |
+| Slots that the lanes must run | 33 | 2,200 slots a second | Six lanes at 50 to 69%, beside a checkpoint |
+
+**The copy was held by its window, we think.** No thread was full, and 160 MB/s is the least window, of 4 MiB, in 25 ms. The window is what was stored in the last 24 ms, so it falls back to the least with every stall of either host.
+We first counted over 40 ms more than two round trips, and not 20. That lengthened the queue on a thin link too, and the script that guards that failed. The window now keeps its highest count for twenty such spans, which changes nothing on a steady link.
+Five rebuilds with each program, on a machine with a load average of 260, copied for 7 to 21 s and for 3 to 25. **So this gain has not been measured here.**
+
+**A wrong guess** was that the lanes idle because rounds are small, and that a replica which is catching up should run larger ones. They already have 500 KB.
+
+**The source had nearly finished a checkpoint,** by its disk's writes, and the copy held up the rest. So most snapshots were new, and the manifest was 130,000 slots old. Waiting for that checkpoint would have saved up to 40 s, and cost the time that was left of it.
+The source cannot tell the copier to wait without a new message, so that was not built.
+
+**A restart is as long as the journal.** The four read their snapshots in 12 to 20 s, and replayed 100,000 to 120,000 slots in 18 to 45 s. On those hosts a replayed write took about 11 µs of a lane, by the slots' mean of 146 writes.
+The rule for when a checkpoint is due assumes about one, which is what a small state takes on a quiet machine. By our estimate, those checkpoints came only because the disks were small, and larger disks would have made the journals three times as long.
+Checkpoints by the lanes' measured time would bound that. We left it, since they cost a quarter of a core and 100 MB/s each while they run, and the tail at the peak is the first aim.
+
 ## Not done
 
 - `large-shard-restarts-slowly` stays open, since [no design keeps 2 s for every size](bugs/large-shard-restarts-slowly.md).
 - `urgent-checkpoint-restarts-a-copy` stays open. A quicker copy makes it rarer. A source that has no room on its disk or in its memory for the version that is being copied must still drop it, or stop trimming the log.
-- `full-log-stops-lists` is [mended](bugs/full-log-stops-lists.md), but for counts of over 16 holders.
 - Votes, catching up, migration and backups still each have their own downloader.

@@ -32,6 +32,10 @@ Our first version failed too, though it passed every other test: it left the jou
 the current version and the next, and a third can stay only if checkpoints stop. That would stop the trimming of the log for as long as the slowest copier likes, so we left it. A file system that cannot exchange two names retains nothing.
 A slot that the copier never receives costs one more copy.
 
+**Why no third fix was made.** Until the copier has them, the old version's bytes must be somewhere. The case that is left has no room for them on the source's disk, and its test demands that trimming goes on, so the source must replace them.
+Lending the memory that the state does not use would pass that test, whose replica has no limit. It would leave the same bug for a replica that is near its limit, and would put the bound on memory at risk, so we did not do it.
+Only a copy of ranges of keys, each of its own slot, needs no old version. That is a new format of snapshots. Meanwhile the copier turns to its other peer, and room on either's disk ends it.
+
 **Tests** are in `replica/tests/replica/lapsing_source.rs`. `a_rebuild_ends_although_its_source_keeps_running_out_of_room` is unchanged, and now passes.
 `one_copy_is_enough_although_it_outlasts_many_versions_of_a_file_and_the_buffer_for_slots` needs both parts. Others cut the power at either end, damage a spooled page, and give the copier a small disk.
 The three tests of the first fix now use a source that retains nothing, so that they still mix many checkpoints. `a_rebuild_ends_although_its_source_has_no_room_to_retain_a_file` is expected to fail.
