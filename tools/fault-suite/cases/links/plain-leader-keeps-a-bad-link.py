@@ -8,6 +8,8 @@ then there is no fault to notice. So as the fault begins, each follower gets one
 client that can reach no other node. The follower must pass that write on to the leader's replica.
 """
 
+import base64
+import hashlib
 import time
 
 from harness.case import CONTROL, exceeds, main, need, now, wait_for
@@ -17,7 +19,9 @@ from harness.network import counted_packets, firewall, towards
 
 LOAD = "[namespace]\nfiles = 20000\nvolumes = 10\n[clients]\nconnections = 8\n"
 FIRST_GROUP = 4242
-LONG_PATH = "/probe0" + f"/{'x' * 250}" * 12
+# A proxy leader compresses what it sends, so only names of noise make a large packet.
+NOISE = base64.urlsafe_b64encode(hashlib.shake_128().digest(2250)).decode()
+LONG_PATH = "/probe0" + "".join(f"/{NOISE[at : at + 250]}" for at in range(0, 3000, 250))
 
 
 def clients_of(cluster, hosts):
