@@ -8,14 +8,15 @@
 #   GRIDLOG  the program
 #   FILES    the size of the namespace (default 100000000)
 #   RATE     operations a second of workloads/larchmont.toml (default 1305000, with 300,000 writes)
-#   TRIAL    the seconds of each trial of `cost` (default 15)
+#   TRIAL    the seconds of each trial of `cost` at RATE (default 8); in overload it takes half
+#   PAIRS    how many trials `cost` has on each side, at each of its two rates (default 4)
 #   OUTAGE   the seconds for which `loss` stops the store (default 60)
 #   KILLS    how often `loss` kills the archiver (default 20)
 set -euo pipefail
 source scripts/cluster.sh
 files=${FILES:-100000000} rate=${RATE:-1305000} mix=$scratch/larchmont.toml place=s3://vault/prod
 bucket=$(mktemp -d -p /dev/shm) address=127.0.0.1:${PORT:-24490}
-trap 'stop_cluster; rm -rf "$scratch" "$bucket"' EXIT
+trap 'kill -CONT ${archiver:-} 2>/dev/null || true; stop_cluster; rm -rf "$scratch" "$bucket"' EXIT
 unset "${!AWS_@}"
 export AWS_ENDPOINT=http://$address AWS_ALLOW_HTTP=true AWS_REGION=us-east-1 NO_PROXY=127.0.0.1 no_proxy=127.0.0.1
 export AWS_ACCESS_KEY_ID=dummy AWS_SECRET_ACCESS_KEY=dummy-secret XDG_STATE_HOME=$scratch/state
@@ -76,29 +77,43 @@ prepare() {
   echo "the first bases took $(since "$began") s, and $(du -sm "$bucket" | cut -f1) MiB"
 }
 
-# trial with|without RATE SECONDS
+# trial with|without RATE SECONDS. Both sides begin alike, with an archive that has caught up and a second's rest.
 trial() {
-  local before=0 bases more=
-  [[ $1 == without ]] || { start_archiver && before=$(cpu_ms "$archiver"); }
-  bases=$(grep -c 'stored a base' "$scratch/archiver.log")
+  local archiver_ms store_ms
+  kill -CONT "$archiver"
+  catch_up
+  sleep 1
+  [[ $1 == with ]] || kill -STOP "$archiver"
+  archiver_ms=$(cpu_ms "$archiver") store_ms=$(cpu_ms "$store")
   quietly offer --rate "$2" --seconds "$3" --warmup 1
-  if [[ $1 == with ]]; then
-    more=", archiver $(($(cpu_ms "$archiver") - before)) ms $(peak_mib "$archiver") MiB"
-    more+=" $(($(grep -c 'stored a base' "$scratch/archiver.log") - bases)) bases"
-    end "$archiver"
-  fi
-  echo "$1: $(last '"\(.achieved / 1000 | round)k/s, p99 \(.writes.p99_ms | places(1))/\(.reads.p99_ms | places(1)) ms,"
-    + " \([.cluster.nodes[].cores] | add | places(2)) cores, \(.refused) refused"')$more"
+  archiver_ms=$(($(cpu_ms "$archiver") - archiver_ms)) store_ms=$(($(cpu_ms "$store") - store_ms))
+  last "{\"k/s\": (.achieved / 1000 | round), \"writes' p99\": .writes.p99_ms, \"reads' p99\": .reads.p99_ms,
+    cores: ([.cluster.nodes[].cores] | add), archiver: ($archiver_ms / 1000 / ($3 + 1)), store: ($store_ms / 1000 / ($3 + 1)),
+    refused}" >>"$scratch/$1"
+}
+
+# compare RATE SECONDS FIGURE...: prints each figure of each trial, in the order of the trials.
+compare() {
+  local pair side
+  rm -f "$scratch/with" "$scratch/without"
+  for ((pair = 0; pair < ${PAIRS:-4}; pair++)); do
+    for side in $( ((pair % 2)) && echo with without || echo without with); do trial "$side" "$1" "$2"; done
+  done
+  for side in without with; do
+    jq -L scripts -rs --arg title "$1/s $side" 'include "report"; . as $trials | $title + ": " + ([$ARGS.positional[] as $name
+      | "\($name) \([$trials[][$name] | if . then places(2) else "-" end] | join(" "))"] | join("; "))' "$scratch/$side" --args "${@:3}"
+  done
 }
 
 # Trials with and without the archiver, in turn: at the rate, and then at more than the cluster can carry.
+# The archiver and the store are in cores, beside those of the nodes.
 cost() {
-  local side seconds=${TRIAL:-15}
+  local seconds=${TRIAL:-8}
   quietly offer --rate "$rate" --seconds "$seconds"
-  echo "the archiver has needed $(peak_mib "$archiver") MiB"
-  end "$archiver"
-  for side in without with with without without with; do trial $side "$rate" "$seconds"; done
-  for side in without with with without without with; do trial $side $((3 * rate)) $((seconds / 3)); done
+  compare "$rate" "$seconds" "writes' p99" "reads' p99" refused cores archiver store
+  compare $((3 * rate)) $((seconds / 2)) k/s cores archiver store
+  kill -CONT "$archiver"
+  echo "the archiver has needed $(peak_mib "$archiver") MiB, and stored $(grep -c 'stored a base' "$scratch/archiver.log") bases"
 }
 
 # The store is down for a while. Then the archiver is killed again and again: the store then has what it would
