@@ -2,7 +2,10 @@
 
 import importlib
 import os
+import random
 import sys
+import threading
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -39,3 +42,34 @@ def has_contents(store: Any, path: str) -> bool:
     except FileNotFoundError:
         return False
     return True
+
+
+def abuse(store: Any, paths: list[str]) -> None:
+    """Makes one random change among these files, or deletes a whole directory of them."""
+    path, other = random.sample(paths, 2)
+    folder = path.rpartition("/")[0]
+    store.files.mkdir(folder, parents=True)
+    match random.randrange(20):
+        case 0:
+            store.files.delete(folder, recursive=True, permanent=random.random() < 0.5)
+        case 1 | 2 | 3:
+            store.files.rename(path, other, replace=True)
+        case 4 | 5:
+            store.files.delete(path)
+        case _:
+            store.write(path, b"today")
+
+
+def keep(work: Callable[[], object], stop: threading.Event) -> threading.Thread:
+    """Repeats `work` in a thread until `stop` is set, whatever the cluster refuses."""
+
+    def loop() -> None:
+        while not stop.wait(0.02):
+            try:
+                work()
+            except (gridlog.errors.Error, FileNotFoundError):
+                pass
+
+    thread = threading.Thread(target=loop, daemon=True)
+    thread.start()
+    return thread

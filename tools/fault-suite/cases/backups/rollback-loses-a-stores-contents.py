@@ -18,42 +18,13 @@ import time
 from datetime import UTC, datetime
 
 from harness.archives import Bucket, catch_up, follow, runbook, type_in
-from harness.blob_stores import CONTENTS, has_contents, store_on
+from harness.blob_stores import CONTENTS, abuse, has_contents, keep, store_on
 from harness.case import CONTROL, main, need, wait_for
 from harness.cluster import SMALL, Launched
-from harness.languages import gridlog
 from harness.programs import end
 
 PATHS = [f"/acme/photos/{folder}/{number}" for folder in "ahpx" for number in range(12)]
 EXPIRY = os.environ.get("EXPIRY") == "1"
-
-
-def abuse(store):
-    path, other = random.sample(PATHS, 2)
-    folder = path.rpartition("/")[0]
-    store.files.mkdir(folder, parents=True)
-    match random.randrange(20):
-        case 0:
-            store.files.delete(folder, recursive=True, permanent=random.random() < 0.5)
-        case 1 | 2 | 3:
-            store.files.rename(path, other, replace=True)
-        case 4 | 5:
-            store.files.delete(path)
-        case _:
-            store.write(path, b"today")
-
-
-def keep(work, stop):
-    def loop():
-        while not stop.wait(0.02):
-            try:
-                work()
-            except (gridlog.errors.Error, FileNotFoundError):
-                pass
-
-    thread = threading.Thread(target=loop, daemon=True)
-    thread.start()
-    return thread
 
 
 def files_in(listing):
@@ -85,7 +56,7 @@ def scenario():
             cluster.run("collect", "on", "/acme", "--floor", "3s")
 
         stop_writing, stop_collecting = threading.Event(), threading.Event()
-        writers = [keep(lambda: abuse(store), stop_writing) for _ in range(2)]
+        writers = [keep(lambda: abuse(store, PATHS), stop_writing) for _ in range(2)]
         collectors = [keep(lambda: store.collect(0), stop_collecting) for _ in range(2)]
         time.sleep(3)
         catch_up(cluster)
