@@ -29,6 +29,8 @@ use crate::{File, Fs};
 /// A segment is full once its slots reach the limit, or it does with its padding. The latter needs
 /// at least this many pages, or a small limit would start a file every few saves.
 const LEAST_PADDED_PAGES: u64 = 1024;
+/// An archiver reads nothing during an upload, so it may be a few segments behind at the peak.
+const SEGMENTS_CACHED_FOR_A_READER: u8 = 4;
 
 /// An open journal. It may have gaps, and only the slots before the first gap after the manifest
 /// count as [`durable`](Self::durable).
@@ -54,9 +56,9 @@ pub struct Journal<F: Fs> {
     /// Segments that the manifest covers, waiting to be reused or freed.
     spent: Vec<Segment>,
     recycles: bool,
-    /// Whether somebody has read to the end since the last segment began. That segment then stays in the page
-    /// cache, or an archiver would fetch each save from the disk again, and hold up the next.
-    is_followed: bool,
+    /// Once somebody has read to the end, this many segments stay in the page cache until they have been read,
+    /// beginning with the last. Otherwise an archiver would fetch each save from the disk, and hold up the next.
+    segments_to_cache: u8,
     /// The slots after this one stay in `segments`, where peers can read them, even once the
     /// manifest covers them.
     kept_after: Slot,
@@ -237,8 +239,10 @@ impl<F: Fs> Journal<F> {
         };
         let ended = self.open.take_if(|_| !self.segments.back().is_some_and(follows));
         if let Some(file) = ended {
-            file.evict();
-            self.is_followed = false;
+            self.segments_to_cache = self.segments_to_cache.saturating_sub(1);
+            if self.segments_to_cache == 0 {
+                file.evict();
+            }
         }
         let (file, new) = match self.open.take() {
             Some(file) => (file, None),
@@ -258,7 +262,7 @@ impl<F: Fs> Journal<F> {
             undone.and(Err(error))
         })?;
         file.sync().map_err(fatal)?;
-        if !self.is_followed {
+        if self.segments_to_cache == 0 {
             file.evict();
         }
         if let Some(segment) = new {
@@ -406,7 +410,9 @@ impl<F: Fs> Journal<F> {
             })?;
         }
         let more = self.index_of(next).is_some();
-        self.is_followed |= !more && !values.is_empty();
+        if !more && !values.is_empty() {
+            self.segments_to_cache = SEGMENTS_CACHED_FOR_A_READER;
+        }
         Ok((more || !values.is_empty()).then_some(Page { values, more }))
     }
 
@@ -482,6 +488,9 @@ impl<F: Fs> Journal<F> {
                 if slot >= from && !each(value, records.offset - start) {
                     break;
                 }
+            }
+            if self.segments_to_cache > 0 && !is_last && records.slot > segment.last {
+                file.evict();
             }
             // A restart would not reach a save that followed a bad closing frame.
             if is_check && is_last && records.slot > segment.last {

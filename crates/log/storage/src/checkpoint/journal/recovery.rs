@@ -44,7 +44,7 @@ impl<F: Fs> Journal<F> {
             partly_read: Vec::new(),
             spent: Vec::new(),
             recycles: false,
-            is_followed: false,
+            segments_to_cache: 0,
             kept_after: Slot::MAX,
             met_unreadable: false,
             is_cut_short: false,
