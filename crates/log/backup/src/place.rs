@@ -14,7 +14,7 @@ use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -236,7 +236,7 @@ impl Place {
         }
     }
 
-    async fn put(&self, object: &str, bytes: Vec<u8>) -> Result<(), Error> {
+    async fn put(&self, object: &str, bytes: impl Into<PutPayload>) -> Result<(), Error> {
         let put = self.store.put(&object.into(), bytes.into()).await;
         put.map(drop).map_err(|cause| failed(&self.name, cause))
     }
@@ -250,9 +250,14 @@ impl Place {
     }
 
     pub(crate) async fn put_part(&self, name: String, bytes: Vec<u8>) -> Result<Part, Error> {
-        self.make_folder(name.rsplit_once('/').unwrap_or_default().0)?;
         let part = Part { name, bytes: bytes.len() as u64, checksum: checksum(&bytes) };
-        self.put(&part.name, bytes).await.map(|()| part)
+        self.put_as(&part, bytes.into()).await.map(|()| part)
+    }
+
+    /// Writes a part whose size and checksum are known already.
+    pub(crate) async fn put_as(&self, part: &Part, bytes: Bytes) -> Result<(), Error> {
+        self.make_folder(part.name.rsplit_once('/').unwrap_or_default().0)?;
+        self.put(&part.name, bytes).await
     }
 
     /// Reads a part, and fails unless its size and checksum match.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use gridlog_log_client::{Reader, admin};
 use gridlog_protocol::wire::catch_up::{Answer, Question};
@@ -254,10 +255,8 @@ impl<'a, S: Source> Follower<'a, S> {
         let agreed = self.agreed.borrow().clone().into_iter().filter(|it| it.slot < end);
         let hash = agreed.max_by_key(|it| it.slot);
         let (segment, bytes) = Segment::pack((&archiver.timeline, self.shard), first, values, hash);
-        let name = segment.part_of(&archiver.timeline).name;
-        archiver
-            .persist(async || archiver.task.place.put_part(name.clone(), bytes.clone()).await)
-            .await?;
+        let (part, bytes) = (segment.part_of(&archiver.timeline), Bytes::from(bytes));
+        archiver.persist(async || archiver.task.place.put_as(&part, bytes.clone()).await).await?;
         self.stored.set(Some(segment.last));
         archiver.objects.borrow_mut().segments.insert(segment);
         Ok(())

@@ -54,7 +54,9 @@ pub enum Command<C: Commands> {
 
 impl<C: Commands> Command<C> {
     pub fn run(self, program: &Program, config: &ConfigPath) -> anyhow::Result<()> {
-        if matches!(self, Command::Node(_)) || matches!(&self, Command::Own(own) if own.is_busy()) {
+        if matches!(self, Command::Node(_) | Command::Archive(_))
+            || matches!(&self, Command::Own(own) if own.is_busy())
+        {
             crate::heap::keep_while_busy()?;
         }
         // Only now, because it starts a thread.
