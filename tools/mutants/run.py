@@ -7,6 +7,9 @@ a bug survives both, or can no longer be planted. Needs Python 3.11.
 `bugs/NAME.toml` holds the bugs of the crate gridlog-NAME. A bug has a description and a list of
 edits. Each edit is [file under crates/, text that must occur once, what to put there]. White space
 in the text matches any white space, so reformatting does not break an edit.
+
+A bug that only real processes show names its one check instead. That is a `test`, as a program in
+crates/cli/tests and a filter, or a `case` of the fault suite, which needs root.
 """
 
 import argparse
@@ -105,6 +108,18 @@ def check(tree, crate, options):
     return tests, ordinary, splitting, finite, lasting, reverts, archives
 
 
+def passes_named_check(tree, mutant):
+    if "test" in mutant:
+        passed, output = cargo(tree, "test", "-p", "gridlog-cli", "--test", *mutant["test"].split())
+        if "running 0 tests" in output:
+            raise Broken(f"no test is named {mutant['test']}")
+        return passed
+    cargo(tree, "build", "--bin", "gridlog")
+    env = os.environ | {"GRIDLOG": str(tree / "target/debug/gridlog")}
+    suite = [ROOT / "tools/fault-suite/run", mutant["case"]]
+    return subprocess.run(suite, env=env, capture_output=True).returncode == 0
+
+
 def simulate(tree, seeds, options, *flags):
     """Returns how many seeds fail."""
     flags = ["--seeds", str(seeds), "--threads", str(options.threads), *flags]
@@ -123,10 +138,15 @@ def crate_of(name: str) -> str:
 def trial(trees, mutant, options):
     tree = trees.get()
     originals = {}
+    named = mutant.get("test") or mutant.get("case")
     try:
+        if named and not passes_named_check(tree, mutant):
+            raise Broken(f"{named} fails with no bug planted")
         for path, text in planted(tree, mutant["edits"]).items():
             originals[path] = path.read_text()
             path.write_text(text)
+        if named:
+            return [] if passes_named_check(tree, mutant) else [named], *[None] * 6
         return check(tree, mutant["crate"], options)
     finally:
         for path, text in originals.items():
@@ -180,12 +200,13 @@ def main():
             print(f"{name}: {mutants[name]['bug']}")
             try:
                 tests, seeds, tree_seeds, collapses, lasting, reverts, archives = outcome.result()
-                print(f"    simulator: {seeds} of {options.seeds} seeds fail")
-                print(f"    with a tree: {tree_seeds} of {options.tree_seeds} seeds fail")
-                print(f"    with finite capacity: {collapses} of {options.service_seeds} collapse")
-                print(f"    with lasting faults: {lasting} of {options.lasting_seeds} seeds fail")
-                print(f"    with a reverted machine: {reverts} of {options.revert_seeds} seeds fail")
-                print(f"    with an archive: {archives} of {options.archive_seeds} seeds fail")
+                if seeds is not None:
+                    print(f"    simulator: {seeds} of {options.seeds} seeds fail")
+                    print(f"    with a tree: {tree_seeds} of {options.tree_seeds} seeds fail")
+                    print(f"    with finite capacity: {collapses} of {options.service_seeds} collapse")
+                    print(f"    with lasting faults: {lasting} of {options.lasting_seeds} seeds fail")
+                    print(f"    with a reverted machine: {reverts} of {options.revert_seeds} seeds fail")
+                    print(f"    with an archive: {archives} of {options.archive_seeds} seeds fail")
                 print("".join(f"    {test}\n" for test in tests), end="", flush=True)
                 escaped += [] if any(outcome.result()) else [name]
             except Broken as why:

@@ -19,6 +19,8 @@ mod moment;
 mod plan;
 mod prune;
 pub(crate) mod segment;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
 pub use archiver::{Event, Pace, Task, run, run_from};

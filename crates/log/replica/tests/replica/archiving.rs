@@ -56,3 +56,22 @@ fn the_journal_that_is_not_stored_outlasts_checkpoints_up_to_a_limit() {
     (0..1000).for_each(|_| follow(&mut shard, stored));
     assert!(!journal_files(&shard, 0).contains(&needed));
 }
+
+/// A spent file keeps its name until it is reused, so only a comparison shows that one was kept.
+#[test]
+fn a_file_that_the_archiver_has_not_stored_lasts_longer_than_one_that_it_has() {
+    let [stored, unstored] = [true, false].map(|keeps_up| {
+        let mut shard = warm_shard();
+        let (first, mut slots) = (shard.replica(0).durable, 0);
+        follow(&mut shard, first);
+        shard.run_until(|shard| shard.replica(0).durable > first);
+        let needed = journal_files(&shard, 0).into_iter().max().unwrap();
+        while journal_files(&shard, 0).contains(&needed) && slots < 1000 {
+            let stored = if keeps_up { shard.replica(0).durable } else { first };
+            follow(&mut shard, stored);
+            slots += 1;
+        }
+        slots
+    });
+    assert!(unstored > stored, "it lasted {unstored} slots, and {stored} once it was stored");
+}
