@@ -60,8 +60,32 @@ All on two cores of a busy machine, which also ran the cluster of one shard with
 The aims are for a cluster of 100 million files, whose shard takes longer to replay. [They are met there too](archive.md#measured-at-the-size-of-the-aims). `--ids` builds a JSON value for each entry, which is most of its time.
 A rollback's own thread took 12 to 15 s of CPU, so it would not go below that on more cores. A million *replaced* files take three times the writes, and were not timed.
 
+## A rollback beside each feature
+
+The first fault case lets writers, collectors, splits and a move race with rollbacks. What meets what is left to chance there: its move goes to a random shard, which half of the time is the volume's own.
+It had no watcher, full memory, full quota, second volume, `collect off --force` or restore.
+
+`rollback-meets-each-feature` **holds the rollback where a feature can do most harm:** it has read the tree, the trash and the dead rows, and has written nothing to the files that are judged.
+A library that is loaded into the command stops it before it first sends their directory's name. A sleep would depend on speed, and a relay would have to stand in front of every node.
+Two writers and two collectors of the example store run throughout, and one file is really erased before the floor is set.
+
+| While it is held | What must be out of reach in the end, beside the erased file |
+| --- | --- |
+| A watcher begins to keep a copy, which must end equal to the tree | Nothing |
+| A quota is made full, or the volume's memory is | Nothing, once there is room |
+| Files are leased, or are written by the tenant. Those writes must survive | Nothing, in a later run |
+| `rm -r` of the directory, or the trash expires | Nothing |
+| The volume moves to the other shard, and the directory is split | Nothing |
+| A second rollback runs from start to end | Nothing |
+| The floor is taken away until the collectors have erased, and is then raised again | The dead file, and the former data |
+| `collect off --force` | The same. Only what died until collection was on again may stay in the store |
+| Files go to another volume, one of them from the trash | Those |
+| Nothing, but the cluster is a restored one, whose files have IDs of the earlier generation | Nothing. The old cluster's backup is refused |
+
+It found no fault. It passed 20 of 20 runs, four at a time on four cores of a busy machine, and takes about 35 s alone, mostly in waits. Its nearest wait used 13% of its bound.
+One thing was news: a volume that is out of memory also refuses the rollback's *deletes*, since they go to the trash. So a rollback cannot make its own room there, as it can under a quota. It names those files.
+
 ## What remains
 
-- No test rolls back beside a watcher, a volume that is out of memory, or `collect off --force`, or after a restore. Only single revivals meet those, in the namespace's tests.
 - `--assume-contents` is refused for any volume that collects. A volume that no longer reports overwrites may still have rows of them.
 - The standby site is not built.
