@@ -73,7 +73,7 @@ against the oracle, with a bias to the ends. It has a world of its own, so that 
 
 Of the twelve planted bugs, ten fail within 30 seeds, which all pass without a bug. The other two fail tests of the crate: `archive-compares-a-followers-hash` needed a new one, and
 `prune-counts-from-now` had one that nobody had tried it against. All were planted by hand, and not by `run.py`.
-The replica's two planted bugs for the archive were not tried either.
+[The other rules](#each-naive-rule-as-a-planted-bug) were planted later.
 
 **MinIO** is the real server, from conda-forge. Debian has only Ceph's gateway, which needs a whole Ceph cluster.
 
@@ -122,4 +122,86 @@ The next attempt should rest equally before both sides, and begin with trials th
 So the journal's thread fetched it again for the archiver, with no read-ahead, from the disk that the acceptors sync, and saved nothing meanwhile.
 
 Now the newest segment, of at most about 32 MiB, stays in the cache once somebody has read to its end. In one run each of 6 s that wrote 22 MB, a followed replica read 47 MB from its disk before, and 23 MB afterwards.
-Without an archiver it read 15 MB in an earlier 6 s. **Whether this wins the 17% back has not been measured.** `scripts/archive-figures.sh cost` would show it.
+Without an archiver it read 15 MB in an earlier 6 s.
+
+### Where the archiver's CPU goes
+
+On four cores of a busy machine: two shards of two replicas with TLS, a million files, 60,000 writes a second, and a folder in memory. These are milliseconds of CPU in trials of 6 s, without the one trial in which bases were taken.
+
+| | Without the archiver | With it |
+| --- | --- | --- |
+| The archiver | | 342 and 401 |
+| The replicas' event loops, which encode and encrypt its pages | 2,710, 2,790 and 2,766 | 2,936 and 2,986 |
+| Their journals' threads | 362, 421 and 354 | 427 and 376 |
+
+The cluster took about 18,000 in all. So **the cluster pays about 1.3% of its CPU, and the archiver takes 2% more** on whatever machine it runs. The limit is about what the replicas pay: each byte must be read, encrypted and sent once.
+CPU therefore cannot explain 17%, which supports the guess that the disk did it.
+
+| Change | What it gained by itself |
+| --- | --- |
+| A third of the archiver's samples were page faults, since the allocator gave its buffers back every second. It now keeps them while it is busy, as a node does | 230, 250 and 240 ms became 200, 200 and 190, for two archivers side by side on one journal, with the allocator's delay set by its variable. It took 3 MiB more |
+| A segment is no longer copied and hashed once more for each upload | Not measured alone. All hashing was 5% of the samples |
+| The first cache was dropped at the end of each segment, before the archiver had read that end. An archiver that had fallen behind then stayed on the disk. Now up to four segments stay, and each goes once it has been read | A followed journal's thread read 1.5 MB of 53 from the disk before, and 0.6 of 50 afterwards, in one run each. Earlier runs of the old rule read up to a quarter |
+
+**Wrong guess: LZ4 would be the largest part.** It is 1% of the samples, since the slots are packed already and it skips what it cannot compress. A handshake for each status is about 3%. Copies are 12%, and we left them.
+
+### Measured again
+
+`scripts/archive-figures.sh cost` now lets the archive catch up and rests before *both* sides, and pauses the archiver for a trial without it. It prints every trial, with the archiver's and the store's cores apart.
+It has been rehearsed on 300,000 files. **Whether the 17% are won back at full size has not been measured yet.**
+
+## Each naive rule as a planted bug
+
+The design has 21 rules. Thirty-six bugs were added for those that had none, and each was seen to fail a check that passes without it.
+To spare as many builds, all were compiled into one copy, each behind a variable of the environment. `run.py` itself was not run on them.
+A bug that only real processes show names its one test or fault case, since all the tests of the command line would take minutes for each.
+
+| Rule | Planted bugs | Caught by |
+| --- | --- | --- |
+| 1. Only add objects | `archive-bases-share-parts` | `replicas_keep_a_bounded_journal_…` |
+| 2. Timelines | `clusters-share-a-timeline`, `logs-share-a-timeline`, `reader-guesses-the-timeline`, two `foreign-…` | `each_log_of_each_cluster_has_a_timeline_…`, `a_segment_from_elsewhere_…` |
+| 3, 4. Plans, and moves | Eight `archive-…` from before | The simulator, and the tests of `plan` |
+| 5. Following | Two `following-…`, `archive-asks-one-replica` | The replica's `archiving`, `a_replica_that_lacks_a_slot_…` |
+| 6. Bases | `archive-waits-for-a-base`, `archive-copies-without-rest` | `a_base_holds_up_no_segment_…` |
+| 7. Agreed hashes | `archive-believes-one-hash`, `archive-compares-a-followers-hash` | `only_a_hash_on_which_two_replicas_agree_…`, `a_state_hash_is_compared_…` |
+| 8. `--at` | Four `time-…`, `each-host-takes-the-latest` | The tests of `moment`, `hosts_restore_the_slot_that_init_chose_…` |
+| 9. Pruning | Three `prune-…` from before | The simulator, `pruning_counts_back_…` |
+| 10. `status` | `status-trusts-the-leaders-clock`. That it reads only the store has no bug, since the command has no cluster to ask | `a_clock_that_was_ahead_…` |
+| 11. Generations | `generation-is-guessed`, `latest-is-taken-while-it-grows` | `a_new_cluster_is_made_only_with_a_generation_…`, `an_archive_outlives_crashes_…` |
+| 12. Never trust the comparison | `rollback-writes-unguarded`, `rollback-makes-missing-files` | `rollback-meets-each-feature`, `what_cannot_return_is_named_…` |
+| 13. A trash, the same volume, and deletes last | `rollback-needs-no-trash`, two `rollback-takes-…`, two `rollback-deletes-…`, `rollback-leaves-neither-file` | `it_needs_a_trash_…`, `any_history_is_undone_…`, `what_cannot_return_is_named_…` |
+| 14. Changed data | `rollback-assumes-contents`, `contents-are-assumed-beside-a-collector`, `rollback-leaks-the-present-data` | `what_cannot_return_is_named_…`, `former_data_returns_only_if_…` |
+| 15 to 18. The floor and revivals | Seven from before | The namespace's tests of revivals |
+| 19. A restore warns | `restore-ignores-a-low-floor` | `the_remains_of_each_volume_are_shown_…` |
+| 20. The backup key | Three `backup-key-…` | `a_backup_key_copies_replicas_…` |
+| 21. Read-only keys | `read-only-key-writes`, `gateway-writes-for-a-reader`, `reader-takes-a-writers-name` | The three tests named `a_read_only_…` |
+
+Rules 2, 5, 6 and 7 needed new tests, which run the archiver beside a model of three replicas in simulated time.
+**`following-keeps-no-journal` had never been tried, and its test passed with it.** A spent file keeps its name until it is reused, so the test found a file that nobody had kept.
+A new test compares lifetimes: 246 slots while the archiver lacks the file, and 55 once it has it, or with the bug.
+
+## What shows each requirement
+
+| Required | Shown by |
+| --- | --- |
+| A host restores only its own shards, but never of an uneven backup or one of 0.1 | `a_host_reads_only_its_own_shards_…`, `every_shard_is_replayed_unless_each_can_be_restored_alone` |
+| A backup waits while a move makes progress, and otherwise fails | `a_backup_waits_for_a_move_to_end`, `a_backup_fails_if_a_move_begins_meanwhile_and_stands_still` |
+| A backup key, and read-only keys | `a_backup_key_takes_backups_and_nothing_else`, and rules 20 and 21 above |
+| Permanent recursive deletes are in the audit record | `a_recursive_delete_is_recorded_at_any_depth_and_by_any_key`. A tenant has [a bound](#keys) |
+| `archive run`, `status`, `prune` and `--at` | `an_archive_outlives_crashes_and_a_move_…` with a folder, and `site-is-gone` with a bucket |
+| A unit, metrics and an alert | `.ci/monitoring`, which has systemd verify the units and promtool fire `GridlogArchiveLate` |
+| Compression, with a version and a bound | `a_segment_from_elsewhere_or_of_any_claimed_size_is_refused` |
+| `export --from` | `an_export_from_a_backup_is_what_the_cluster_gave_then_…` |
+| `rollback`, and `--dry-run` | `any_history_is_undone_through_the_trash_…`, `a_dry_run_changes_nothing_…`. No test looks at the progress bar |
+| The floor, `revive` and their metrics | The namespace's tests of revivals, the simulator's `--tree --revivals`, `rollback-erases-live-contents`, `the_remains_of_each_volume_are_shown_…` |
+| A restore gives one slot, or fails with its cause | The simulator's `any_slot_of_an_archive_restores_to_the_state_that_the_cluster_had`, and `every_plan_from_every_subset_…` |
+| A damaged, missing, foreign or half-written object gives no wrong state | `a_segment_that_is_altered_or_missing_gives_no_state`, and rule 2 above. The simulator fails archivers and pruners at any request |
+| No write waits for the store | `a_backup_key_archives_to_a_bucket_that_stalls_…`, `store-is-down-for-a-minute` |
+| Nor does trimming | `replicas_keep_a_bounded_journal_…`, `an_archiver_that_keeps_up_holds_neither_…`, `refusing-store-stops-checkpoints` |
+| Each naive rule is a planted bug | [The table above](#each-naive-rule-as-a-planted-bug) |
+| Rollback beside every feature, with the example store at work | [`rollback-meets-each-feature`](rollback.md#a-rollback-beside-each-feature), `rollback-loses-a-stores-contents` |
+| A real S3 server | MinIO, which `tools/fault-suite/install` fetches, in `site-is-gone`, `store-is-down-for-a-minute` and `rollback-loses-a-stores-contents` |
+| An independent review of each step | Those of [the keys and shares](#keys), [the archive](#what-an-independent-review-found) and [the rollback](rollback.md#a-rollback) |
+| Three runbooks, each followed to the letter | `site-is-gone` for the first, with a tenant's old key, and `rollback-loses-a-stores-contents` for the other two |
+
+The standby site was not begun.
