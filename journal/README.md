@@ -115,6 +115,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 
 **Speed**
 
+- [The figures of release 0.4.0](figures-of-0.4.0.md), against 0.3.0, the first version and other systems
 - [The figures of release 0.2.0](figures-of-0.2.0.md), against earlier builds and other systems
 - [The baseline](baseline.md), and the earlier figures [on one machine](figures-on-one-machine.md) and [on many](figures-on-many-machines.md), whose raw reports are in [`results/`](results)
 - [Winning back the tail](winning-back-the-tail.md): a shorter walk for the state hash, fewer checkpoints, and why the hash is not sliced
