@@ -14,6 +14,8 @@ pub type Line = *const u8;
 const MOST_QUEUED: usize = 64;
 /// How many spans are on their way before the first is used.
 const LEAD: usize = 2;
+/// A search for a span passes over at most so many that nobody has read.
+const MOST_SKIPPED: usize = 8;
 
 #[inline(always)]
 pub fn line_of<T: ?Sized>(value: &T) -> Line {
@@ -58,6 +60,9 @@ impl Span {
 
 struct Queue {
     spans: [Span; MOST_QUEUED],
+    /// The first that has not been [reached](fetch_beyond).
+    unread: usize,
+    /// The first that has not been asked for.
     next: usize,
     count: usize,
 }
@@ -66,7 +71,7 @@ thread_local! {
     /// A state machine cannot keep anything from prefetching, since it has only shared access then.
     static QUEUE: RefCell<Queue> = const {
         let spans = [Span { first: std::ptr::null(), last: 0 }; _];
-        RefCell::new(Queue { spans, next: 0, count: 0 })
+        RefCell::new(Queue { spans, unread: 0, next: 0, count: 0 })
     };
 }
 
@@ -75,7 +80,8 @@ thread_local! {
 pub fn queue(spans: impl Iterator<Item = Span>) {
     QUEUE.with_borrow_mut(|queue| {
         let places = queue.spans.iter_mut().zip(spans);
-        (queue.next, queue.count) = (0, places.map(|(place, span)| *place = span).count());
+        queue.count = places.map(|(place, span)| *place = span).count();
+        (queue.unread, queue.next) = (0, 0);
     });
     (0..LEAD).for_each(|_| fetch_next_queued());
 }
@@ -83,10 +89,42 @@ pub fn queue(spans: impl Iterator<Item = Span>) {
 /// To be called about once for each span that is read. Too few or too many calls cost only time.
 #[inline(never)]
 pub fn fetch_next_queued() {
-    QUEUE.with_borrow_mut(|Queue { spans, next, count }| {
+    QUEUE.with_borrow_mut(|Queue { spans, next, count, .. }| {
         if let Some(span) = spans[..*count].get(*next) {
             span.fetch();
             *next += 1;
         }
     });
+}
+
+/// To be called before a span that may have been queued is read. Asks for the few that follow it.
+///
+/// Writes cannot count their spans: a vote, a repeat or a refusal reads none, and a `txn` reads some twice.
+#[inline(never)]
+pub fn fetch_beyond(first: Line) {
+    QUEUE.with_borrow_mut(|Queue { spans, unread, next, count }| {
+        let mut later = spans[*unread..*count].iter().take(MOST_SKIPPED);
+        let Some(skipped) = later.position(|span| span.first == first) else { return };
+        let reached = *unread + skipped;
+        let (start, end) = (reached.max(*next), (reached + 1 + LEAD).min(*count));
+        spans.get(start..end).unwrap_or_default().iter().for_each(|span| span.fetch());
+        (*unread, *next) = (reached + 1, end.max(*next));
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lead_is_kept_if_spans_are_passed_over_or_read_twice() {
+        let span =
+            |number: usize| Span { first: std::ptr::without_provenance(number << 12), last: 0 };
+        queue((0..10).map(span));
+        let asked_for = [0, 0, 3, 77, 4, 9].map(|number| {
+            fetch_beyond(span(number).first);
+            QUEUE.with_borrow(|queue| queue.next)
+        });
+        assert_eq!(asked_for, [1 + LEAD, 1 + LEAD, 4 + LEAD, 4 + LEAD, 5 + LEAD, 10]);
+    }
 }

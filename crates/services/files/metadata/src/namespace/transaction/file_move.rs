@@ -118,7 +118,7 @@ impl Namespace {
         let path = other_end(!is_source);
         let (parent, name) = path.split_last()?;
         let parent = self.store.resolve(parent).ok().filter(|&it| self.owns_name(it, name))?;
-        match (is_source, self.store.get(parent, name)) {
+        match (is_source, self.store.get_prefetched(parent, name)) {
             (true, Some(record))
                 if record.is_plain_file() && record.0.len() <= MAX_UNPACED_DETAILS_BYTES =>
             {
