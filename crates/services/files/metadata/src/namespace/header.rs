@@ -2,10 +2,12 @@
 
 use gridlog_machine::codec;
 
+use super::command::is_compound;
+use crate::api::Op;
 use crate::search::last_slash;
 use crate::store::{PrefetchRequest, PrefetchRequests, Reach, Store};
 
-/// The leading fields of an [`Op`](crate::api::Op). Nothing in them is validated.
+/// The leading fields of an [`Op`]. Nothing in them is validated.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum OperationHeader<'a> {
     Mkdir(&'a [u8]),
@@ -23,9 +25,11 @@ pub enum OperationHeader<'a> {
     StatFull(&'a [u8]),
 }
 
-/// The number of [`Op::Make`](crate::api::Op::Make). The operations from there on are decoded as the
+/// The number of [`Op::Make`]. The operations from there on are decoded as the
 /// short ones that touch the same memory.
 const FIRST_GENERAL: u8 = 24;
+/// More would push the lines of the group's other commands out of the cache.
+const MOST_PREFETCHED_STEPS: usize = 4;
 
 impl<'a> OperationHeader<'a> {
     /// Decodes the header of `op`, and returns it with the bytes that follow.
@@ -79,6 +83,22 @@ impl<'a> OperationHeader<'a> {
     }
 }
 
+/// For a write that has no header. It is decoded whole, and the entries of its first steps are prefetched.
+#[inline(never)]
+pub fn add_requests_of_steps<'a>(
+    mut command: &'a [u8],
+    store: &'a Store,
+    requests: &mut PrefetchRequests<'a>,
+) {
+    let names_entries = |op: &Op<'_>| is_compound(op) || op.held_lease().is_some();
+    let Some(op) = codec::take(&mut command).ok().filter(names_entries) else { return };
+    for step in op.steps().take(MOST_PREFETCHED_STEPS) {
+        for path in step.destination().into_iter().chain([step.path()]) {
+            add_for_entry(store, path.as_bytes(), Reach::Change, requests);
+        }
+    }
+}
+
 /// As [`codec::take`]. Whether a length takes one byte or two cannot be predicted, so that is no branch.
 #[inline(always)]
 fn take_path<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
@@ -119,7 +139,7 @@ fn add_for_entry<'a>(
 mod tests {
     use super::OperationHeader::*;
     use super::*;
-    use crate::api::{Op, Wanted};
+    use crate::api::Wanted;
 
     #[test]
     fn operations_are_seen_for_what_they_are() {
