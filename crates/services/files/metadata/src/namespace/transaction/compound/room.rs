@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use foldhash::HashMap;
 use gridlog_machine::{Actions, MAX_LATER_VOTES, Moment, Position, Transaction, codec};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::Compound;
 use super::judge::Plan;
@@ -24,7 +25,8 @@ use crate::namespace::transaction::{Halt, Question};
 use crate::path::Path;
 use crate::store::{Directory, DirectoryId, EntryId, Usage};
 
-const USUAL_DIRECTORIES: usize = 12;
+const USUAL_DIRECTORIES: usize = 24;
+const USUAL_PATHS: usize = 8;
 
 /// Every directory above a path that a compound write changes. All participants number them alike, and
 /// a parent comes before its children.
@@ -32,6 +34,9 @@ const USUAL_DIRECTORIES: usize = 12;
 pub struct NetGrowth<'a> {
     directories: Vec<Tally<'a>>,
     last_volume: Option<usize>,
+    /// The paths that have been added, each with the number of its parent. A step adds its own several
+    /// times, and they are recognized by their addresses.
+    paths: SmallVec<[(Path<'a>, Option<usize>); USUAL_PATHS]>,
     /// How many times something has been added to the tree.
     pub gains: usize,
 }
@@ -62,7 +67,7 @@ impl<'a> NetGrowth<'a> {
         let mut growth = NetGrowth { directories, ..NetGrowth::default() };
         for step in compound.steps.iter().filter(|step| !step.is_check()) {
             for path in [step.path, step.to, Path::of_stored(&step.hidden)] {
-                growth.add(path, Usage::ZERO, Usage::ZERO);
+                growth.parent_of(path);
             }
         }
         growth
@@ -82,14 +87,26 @@ impl<'a> NetGrowth<'a> {
     }
 
     fn add(&mut self, path: Path<'a>, gained: Usage, lost: Usage) {
+        let mut above = self.parent_of(path);
+        while let Some(tally) = above.map(|number| &mut self.directories[number]) {
+            (tally.gained, tally.lost) = (tally.gained + gained, tally.lost + lost);
+            above = tally.parent;
+        }
+    }
+
+    /// The number of the directory that `path` is in, unless that is the root. Adds the new ones above `path`.
+    fn parent_of(&mut self, path: Path<'a>) -> Option<usize> {
+        let is_same = |other: Path<'_>| std::ptr::eq(other.as_str(), path.as_str());
+        if let Some(&(_, parent)) = self.paths.iter().find(|(other, _)| is_same(*other)) {
+            return parent;
+        }
         let (mut parent, mut end) = (None, 0);
         for name in path.parent().names() {
             end += 1 + name.len();
-            let number = self.number_of(parent, Path::of_stored(&path.as_str()[..end]), name);
-            let tally = &mut self.directories[number];
-            (tally.gained, tally.lost) = (tally.gained + gained, tally.lost + lost);
-            parent = Some(number);
+            parent = Some(self.number_of(parent, Path::of_stored(&path.as_str()[..end]), name));
         }
+        self.paths.push((path, parent));
+        parent
     }
 
     /// Adds the directory if it is new. `name` is the last of its path.
@@ -151,10 +168,21 @@ impl Plan<'_> {
 impl Namespace {
     /// Those of the directories that this partition has, with their numbers.
     fn own_directories(&self, growth: &NetGrowth<'_>) -> impl Iterator<Item = (usize, &Directory)> {
-        let mut found: Vec<Option<DirectoryId>> = Vec::with_capacity(growth.directories.len());
-        for Tally { parent, path, .. } in &growth.directories {
+        let mut found: Vec<Option<DirectoryId>> = vec![None; growth.directories.len()];
+        // Climbing from a hint touches only what the write will. Walking down waits for a page at each level.
+        for &(path, parent) in &growth.paths {
+            let is_new = |&number: &usize| found[number].is_none();
+            let mut next =
+                parent.filter(is_new).and_then(|it| Some((it, self.store.hinted_parent(path)?)));
+            while let Some((number, id)) = next.filter(|&(number, _)| found[number].is_none()) {
+                found[number] = Some(id);
+                next = growth.directories[number].parent.zip(Some(self.store.ancestor(id, 1)));
+            }
+        }
+        for (number, Tally { parent, path, .. }) in growth.directories.iter().enumerate() {
             let parent = parent.map_or(Some(DirectoryId::ROOT), |number| found[number]);
-            found.push(parent.and_then(|parent| self.store.get(parent, path.name())?.contents()));
+            let walk = || self.store.get(parent?, path.name())?.contents();
+            found[number] = found[number].or_else(walk);
         }
         found
             .into_iter()
