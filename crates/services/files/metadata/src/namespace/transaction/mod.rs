@@ -18,6 +18,7 @@
 
 mod collection;
 mod compound;
+mod costs;
 mod directory_wide;
 mod entry;
 mod escrow;
@@ -35,12 +36,13 @@ mod votes;
 use gridlog_machine::{Actions, Moment, PartitionId, Position, Tally, Transaction, Voting, codec};
 
 pub use self::compound::Compound;
+pub use self::costs::{extra_footprint, extra_work, payload_of};
 use self::file_move::FileMove;
 use self::import::AtomicImport;
 use self::transfer::Transfer;
+pub use self::votes::summarize;
 use self::votes::{End, Evidence, Fact, Statement};
-pub use self::votes::{extra_footprint, extra_work, payload_of, summarize};
-use super::command::{Command, Refusal, is_compound};
+use super::command::{Command, Parsed, Refusal, is_compound};
 use super::import::{FirstEntry, Import};
 use super::quota::{Amounts, Room, Shortfall};
 use super::rename::Rename;

@@ -5,9 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use gridlog_machine::{
-    Growth, LogFormat, Moment, PartitionId, Payload, Transaction, Vote, Voting, codec,
-};
+use gridlog_machine::{Growth, LogFormat, Moment, PartitionId, Transaction, Vote, Voting, codec};
 use serde::{Deserialize, Serialize};
 
 use super::compound::{Legs, Report};
@@ -22,13 +20,12 @@ use crate::namespace::ownership::Found;
 use crate::namespace::quota::{Amounts, Room, Shortfall};
 use crate::namespace::volume::VolumeState;
 use crate::path::Path;
-use crate::search::count_slashes;
 use crate::store::{EntryId, Place, Record, Usage};
 
 /// Enough for the vote on a rename of a file.
 const USUAL_VOTE_BYTES: usize = 96;
 
-/// A participant's [footprint](extra_footprint) allows for about this much of an entry's details.
+/// A participant's [footprint](super::extra_footprint) allows for about this much of an entry's details.
 pub const MAX_UNPACED_DETAILS_BYTES: usize = 1 << 10;
 /// Each step of a `txn` states about as many records as a whole rename.
 pub const STEP_FOOTPRINT_BYTES: usize = 2 * MAX_UNPACED_DETAILS_BYTES;
@@ -95,7 +92,7 @@ pub enum Fact<'a> {
     /// From the source of a range transfer: the [latest rename](crate::namespace::old_versions) of
     /// the directory and of those above it, if there has been one.
     MovedAt(u64),
-    /// From anybody: all that it knows about a compound write.
+    /// From anybody: all that it knows about a compound write. It follows the facts that state [costs](super::costs).
     Report(#[serde(borrow)] Report<'a>),
     /// From the home partition: the volume keeps a [trash](crate::namespace::trash).
     KeepsTrash(End),
@@ -355,35 +352,6 @@ pub fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
         summary.notable.extend(is_notable.then_some(index));
     }
     codec::encode(&summary)
-}
-
-/// Votes and reservations have a few numbers for each split directory on a path, whose name may take
-/// only two bytes of the command. Counting slashes is quicker than decoding it, and never gives less.
-pub fn extra_footprint(command: &[u8]) -> usize {
-    const BYTES_PER_NAME: usize = 160;
-    /// What every participant counts for covers so many.
-    const FREE_NAMES: usize = 16;
-    let names = count_slashes(command);
-    let for_names =
-        names.min(crate::api::MAX_SPLIT_DEPTH).saturating_sub(FREE_NAMES) * BYTES_PER_NAME;
-    for_names + crate::api::txn_steps_in(command) * STEP_FOOTPRINT_BYTES
-}
-
-pub fn extra_work(vote: &[u8]) -> usize {
-    let work = facts(vote).map(|fact| if let Fact::Work(bytes) = fact { bytes } else { 0 });
-    work.fold(0, usize::saturating_add).min(u32::MAX as usize)
-}
-
-pub fn payload_of(vote: &[u8]) -> Payload {
-    let mut rest = vote;
-    let Ok(Fact::Payload { growth_bytes, reader }) = codec::take(&mut rest) else {
-        let claimed = facts(vote).map(|fact| match fact {
-            Fact::Claim { growth_bytes } | Fact::LargeEntry(growth_bytes) => growth_bytes,
-            _ => 0,
-        });
-        return Payload { growth_bytes: claimed.fold(0, u64::saturating_add), private: None };
-    };
-    Payload { growth_bytes, private: reader.map(|reader| (reader, vote.len() - rest.len())) }
 }
 
 fn facts(vote: &[u8]) -> impl Iterator<Item = Fact<'_>> {

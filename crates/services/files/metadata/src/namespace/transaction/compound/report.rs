@@ -15,9 +15,8 @@ use crate::api::{EndedLeases, MAX_CARRIED_BYTES, Op, partition_of};
 use crate::namespace::reaper::FREED_AT_ONCE;
 use crate::namespace::rename::Rename;
 use crate::namespace::transaction::rename::{ENTRY_BYTES, is_paced};
-use crate::namespace::transaction::votes::{
-    End, Fact, STEP_FOOTPRINT_BYTES, Statement, extra_work, payload_of,
-};
+use crate::namespace::transaction::votes::{End, Fact, STEP_FOOTPRINT_BYTES, Statement};
+use crate::namespace::transaction::{extra_work, payload_of};
 use crate::namespace::{Namespace, format_4};
 use crate::path::Path;
 use crate::store::{DirectoryId, Place};
