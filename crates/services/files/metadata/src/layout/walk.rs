@@ -35,6 +35,9 @@ impl Layout {
             }
             directory
         };
+        if let Some(found) = children.get_key_value(name) {
+            return checked(found);
+        }
         let next = children.range::<str, _>((Included(name), Unbounded)).next().and_then(checked);
         let found = next.filter(|directory| directory.row.name == name);
         if found.is_none() {

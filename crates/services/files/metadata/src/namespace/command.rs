@@ -189,6 +189,12 @@ impl From<Redirect> for Refusal {
     }
 }
 
+impl From<Error> for Reply {
+    fn from(error: Error) -> Reply {
+        Reply::Err(error)
+    }
+}
+
 impl From<Refusal> for Reply {
     fn from(refusal: Refusal) -> Reply {
         match refusal {

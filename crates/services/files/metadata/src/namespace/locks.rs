@@ -7,12 +7,12 @@
 use gridlog_machine::{Locks, LogFormat, PartitionId};
 use wide::u8x16;
 
-use super::command::{Command, is_compound};
+use super::command::{Command, Parsed, is_compound};
 use super::format_4;
 use super::header::OperationHeader;
 use super::import::Import;
 use super::transaction::Compound;
-use crate::api::Op;
+use crate::api::{Error, Op};
 use crate::path::Path;
 
 /// What follows a path's key to make the first key below the path, and the first after its subtree.
@@ -24,7 +24,14 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
     if locks.is_estimate() && estimate(command, locks) {
         return;
     }
-    let Ok(command @ Command { op, path, options }) = Command::parse(command) else { return };
+    _ = Command::with_parsed(command, |parsed| {
+        add_parsed(parsed, is_transaction, locks);
+        Ok::<_, Error>(())
+    });
+}
+
+fn add_parsed(parsed: &Parsed<'_, '_>, is_transaction: bool, locks: &mut Locks) {
+    let Parsed { op, general, path, options } = *parsed;
     let format = locks.format();
     // A tenant may split a directory, but not with this option.
     let changes_layout = matches!(op, Op::Transfer { .. } | Op::Merge { .. })
@@ -32,12 +39,13 @@ pub fn add(command: &[u8], is_transaction: bool, locks: &mut Locks) {
     if changes_layout && format >= LogFormat::V6 {
         locks.insist();
     }
-    match op.general() {
+    match *general {
         _ if op.is_read() || path.is_root() => {}
-        _ if format_4::check_is_known(format, &op).is_err() => {}
+        _ if format_4::check_is_known(format, op).is_err() => {}
         // This flag did not decode then.
         _ if options.is_atomic && format < LogFormat::V4 => {}
-        _ if is_compound(&op) => {
+        _ if is_compound(op) => {
+            let command = Command { op: *op, path, options };
             Compound::parse(format, command).iter().for_each(|it| add_steps(it, locks))
         }
         Op::CollectForget { receipt, .. } if format >= LogFormat::V6 => {

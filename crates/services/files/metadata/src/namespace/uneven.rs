@@ -128,9 +128,9 @@ impl Namespace {
     }
 
     pub(super) fn is_disputed(&self, path: Path<'_>) -> bool {
-        let volume = volume_of(path.as_str());
+        let volume = || volume_of(path.as_str());
         let has = |name: &str| self.disputed.checked().contains(name);
-        !self.disputed.is_empty() && (has(volume) || has(&family_of(volume)))
+        !self.disputed.is_empty() && (has(volume()) || has(&family_of(volume())))
     }
 
     /// A disputed volume must not begin to collect. Its files may share IDs with live ones, and it could

@@ -20,6 +20,8 @@ use crate::store::{Directory, DirectoryId, EntryId, Usage};
 const ADVANCE_DIVISOR: u64 = 256;
 const LEAST_ADVANCE: Usage = Usage { names: 1, bytes: 0 };
 const MOST_ADVANCE: Usage = Usage { names: 64, bytes: 1 << 40 };
+/// A guess at how many directories such a reservation is in.
+const USUAL_LEVELS: usize = 8;
 
 /// A holder wishes for as much escrow as it uses, so one that grows steadily asks a logarithmic
 /// number of times, and the granted total stays within about twice the usage. A small holder wishes
@@ -72,9 +74,13 @@ impl Namespace {
         parent: DirectoryId,
         stop: DirectoryId,
     ) -> Usage {
-        let free = self.free_room(parent, stop);
+        let mut amounts = Amounts::with_capacity(USUAL_LEVELS);
+        let free = self.store.least_room(parent, stop, |directory| {
+            amounts.push((directory.id(), Usage::ZERO));
+            self.free_room_in(directory)
+        });
         let amount = (free / ADVANCE_DIVISOR).max(LEAST_ADVANCE).min(MOST_ADVANCE).min(free);
-        let amounts = self.store.upwards(parent, stop).map(|it| (it.id(), amount)).collect();
+        amounts.iter_mut().for_each(|(_, reserved)| *reserved = amount);
         self.pending.reserved.add(transaction, amounts);
         amount
     }

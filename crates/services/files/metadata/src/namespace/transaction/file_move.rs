@@ -17,7 +17,7 @@ use crate::namespace::header::OperationHeader;
 use crate::namespace::rename::Rename;
 use crate::namespace::{Namespace, format_3};
 use crate::path::Path;
-use crate::search::{count_slashes, shared_prefix_len};
+use crate::search::{as_text, count_slashes, shared_prefix_len};
 use crate::store::{DirectoryId, Record, Usage};
 
 /// Beside the owners there may be an anchor and the home partition.
@@ -169,7 +169,7 @@ impl Namespace {
         old: Option<&Record>,
         new: Option<&Record>,
     ) -> Option<()> {
-        let path = Path::parse(simdutf8::basic::from_utf8(path).ok()?).ok()?;
+        let path = Path::parse(as_text(path)?).ok()?;
         let place = &self.locate(path).ok()?;
         let common = self.above_both(place.parent, path, other);
         let [lost, gained] = [old, new].map(|record| record.map_or(Usage::ZERO, Record::weight));

@@ -120,27 +120,31 @@ impl<R: Into<Refusal>> From<R> for Halt {
 impl<'a> Request<'a> {
     /// Fails with the reply to a command that is malformed.
     fn parse(at: Moment, command: &'a [u8]) -> Result<Self, Reply> {
-        let command @ Command { op, options, .. } = Command::parse(command).map_err(Reply::Err)?;
-        if format_3::governs(at) {
-            format_3::check_is_known(op, options).map_err(Reply::Err)?;
-        }
-        format_4::check_is_known(at.format, &op).map_err(Reply::Err)?;
-        format_4::check_is_meant(at, options).map_err(Reply::Redirect)?;
-        match is_compound(&op) || options.may_trash {
-            true if op.width() > at.width => Err(Reply::Err(Error::Invalid)),
-            true => Compound::parse(at.format, command).map(Request::Compound),
-            false => Self::of_single(at, command).map_err(Reply::Err),
-        }
+        Command::with_parsed(command, |parsed @ &Parsed { op, path, options, .. }| {
+            if format_3::governs(at) {
+                format_3::check_is_known(*op, options)?;
+            }
+            format_4::check_is_known(at.format, op)?;
+            format_4::check_is_meant(at, options).map_err(Reply::Redirect)?;
+            match is_compound(op) || options.may_trash {
+                true if op.width() > at.width => Err(Reply::Err(Error::Invalid)),
+                true => Compound::parse(at.format, Command { op: *op, path, options })
+                    .map(Request::Compound),
+                false => Ok(Self::of_single(at, parsed)?),
+            }
+        })
     }
 
-    fn of_single(at: Moment, Command { op, path, options }: Command<'a>) -> Result<Self, Error> {
-        Ok(match op.general() {
+    #[inline(always)]
+    fn of_single(at: Moment, parsed: &Parsed<'_, 'a>) -> Result<Self, Error> {
+        let Parsed { op, general, path, options } = *parsed;
+        Ok(match *general {
             Op::Reap => Request::Reap,
             Op::CollectForget { receipt, .. } => {
                 Request::Forget { path, receipt, is_asked: options.asks_if_forgotten(at.format) }
             }
             Op::Check { .. } => return Err(Error::Invalid),
-            _ if path.is_root() => return Err(super::entry::refusal_at_root(op)),
+            _ if path.is_root() => return Err(super::entry::refusal_at_root(*op)),
             Op::Import { count, items, .. } if count <= at.width && options.is_atomic => {
                 Request::AtomicImport(AtomicImport { volume: path, count, items })
             }
@@ -148,7 +152,7 @@ impl<'a> Request<'a> {
                 Request::Import(Import::parse(path, count, items)?.first().ok_or(Error::Invalid)?)
             }
             Op::Move { .. } => Request::Rename {
-                rename: Rename::parse(op, path)?,
+                rename: Rename::of(parsed)?,
                 most_carried_bytes: options.most_carried_bytes.min(MAX_CARRIED_BYTES) as usize,
             },
             Op::Limit { if_id, names, bytes, .. } => {
@@ -167,7 +171,7 @@ impl<'a> Request<'a> {
                 Request::Transfer(Transfer { directory: path, start, end, to, makes_room })
             }
             _ if op.is_read() || matches!(op, Op::Import { .. }) => return Err(Error::Invalid),
-            _ => Request::Entry(op, path),
+            _ => Request::Entry(*op, path),
         })
     }
 
