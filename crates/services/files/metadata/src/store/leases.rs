@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use gridlog_machine::cache::fetch_span;
 use gridlog_machine::checked::checksum;
 use gridlog_machine::{alteration, work};
 use triomphe::Arc;
@@ -161,7 +162,10 @@ impl LeaseIndex {
         };
         let chunk = Arc::make_mut(chunk);
         // An uneven backup can have one file at two paths. Entries with one key stay in one chunk.
-        chunk.insert(chunk.partition_point(|it| it.key < leased.key), leased);
+        match chunk.last() {
+            Some(last) if last.key < leased.key => chunk.push(leased),
+            _ => chunk.insert(chunk.partition_point(|it| it.key < leased.key), leased),
+        }
         if chunk.len() >= CHUNK_ENTRIES {
             let start = chunk[CHUNK_ENTRIES / 4 * 3].key;
             let kept = chunk.partition_point(|it| it.key < start);
@@ -176,6 +180,8 @@ impl LeaseIndex {
         let chunks = Arc::make_mut(&mut self.chunks);
         let found =
             chunks.range_mut(..=Start(key, u64::MAX)).next_back().and_then(|(start, it)| {
+                // Each step of the search would wait for memory in turn.
+                fetch_span(it.as_ptr(), size_of_val(&it[..]));
                 let first = it.partition_point(|it| it.key < key);
                 let is_it = |it: &Leased| (it.key, it.parent, &*it.name) == (key, parent, name);
                 Some((*start, first + it[first..].iter().position(is_it)?, it))
