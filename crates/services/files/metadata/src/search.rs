@@ -56,11 +56,17 @@ pub fn last_slash(path: &[u8]) -> Option<usize> {
 #[inline]
 pub fn count_slashes(bytes: &[u8]) -> usize {
     let Some(last) = bytes.last_chunk() else { return memchr::memchr_iter(b'/', bytes).count() };
+    // Not every x86-64 processor has an instruction that counts bits, but all can add up a vector's bytes.
+    static COUNTED: [[u8; WINDOW_BYTES]; 2] = [[0; _], [1; _]];
+    let count = |window: &[u8; WINDOW_BYTES], counted: &[u8]| {
+        let weights = window.iter().zip(&counted[..WINDOW_BYTES]);
+        let slashes = weights.map(|(&byte, &weight)| u8::from(byte == b'/') & weight);
+        usize::from(slashes.fold(0, u8::wrapping_add))
+    };
     let (windows, rest) = bytes.as_chunks();
     // The last window overlaps the one before, so only its end is new.
-    let at_end = places_of(b'/', last).unbounded_shr((WINDOW_BYTES - rest.len()) as u32);
-    let before = windows.iter().map(|window| places_of(b'/', window).count_ones());
-    (before.sum::<u32>() + at_end.count_ones()) as usize
+    let at_end = count(last, &COUNTED.as_flattened()[rest.len()..]);
+    windows.iter().map(|window| count(window, &COUNTED[1])).sum::<usize>() + at_end
 }
 
 /// How many bytes at the start are the same in both.

@@ -7,9 +7,12 @@ use std::num::NonZero;
 
 use gridlog_machine::codec;
 
+use crate::search::vector;
+
 /// The bit of each byte which says that another follows.
 const CONTINUES: u64 = 0x8080_8080_8080_8080;
 const WORD_BYTES: usize = size_of::<u64>();
+const VECTOR_BYTES: usize = 16;
 
 pub struct Reader<'a> {
     pub bytes: &'a [u8],
@@ -65,6 +68,18 @@ pub fn start_of_number(bytes: &[u8], end: usize) -> Option<usize> {
     let before_last = bytes.get(..end.checked_sub(1)?)?.last_chunk()?;
     let ends = NonZero::new(!u64::from_le_bytes(*before_last) & CONTINUES)?;
     Some(end - 1 - ends.leading_zeros() as usize / 8)
+}
+
+/// Where a record's first numbers end: `ALWAYS` of them after its flags, and one more for each of `optional`
+/// that holds. `None` if that is not within two vectors.
+#[inline(always)]
+pub fn end_of_head<const ALWAYS: usize>(record: &[u8], optional: [bool; 3]) -> Option<usize> {
+    let second = record.len().checked_sub(VECTOR_BYTES)?.min(VECTOR_BYTES);
+    let ends_from = |at| (!vector(record, at).to_bitmask() & 0xffff) << at;
+    let drop_first = |ends: u32, is_dropped: bool| ends & ends.wrapping_sub(is_dropped.into());
+    let ends = (ends_from(0) | ends_from(second)) & !1;
+    let ends = (1..ALWAYS).map(|_| true).chain(optional).fold(ends, drop_first);
+    NonZero::new(ends).map(|ends| ends.trailing_zeros() as usize + 1)
 }
 
 #[cold]

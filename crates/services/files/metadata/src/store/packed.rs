@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use gridlog_machine::codec;
 
-use super::numbers::{Reader, Writer, append_number, start_of_number};
+use super::numbers::{Reader, Writer, append_number, end_of_head, start_of_number};
 use super::{DirectoryId, Grant, Record, StoredDetails, Usage};
 use crate::api::{Flags, Kind, Lease};
 
@@ -349,6 +349,11 @@ impl<'a> Packed<'a> {
     /// A reader at the grant, or at what follows in its absence, in format 4.
     #[inline(always)]
     fn after_times(self) -> Reader<'a> {
+        let flags = self.flags();
+        let optional = [Flags::GROUP, Flags::VERSION, Flags::CTIME].map(|it| flags.has(it));
+        if let Some(at) = end_of_head::<5>(self.0, optional) {
+            return Reader { bytes: self.0, at };
+        }
         let mut from = self.size_and_times().1;
         from.skip();
         from.number_if(self.flags().has(Flags::VERSION));
