@@ -7,6 +7,7 @@ use gridlog_protocol::wire::frontend::{MAX_LOGGED_READ_BYTES, Refusal};
 use gridlog_protocol::wire::part::PartQuery;
 use gridlog_protocol::wire::value::{Query, ReplyTo};
 use gridlog_protocol::{PartitionId, Position, Principal, Slot, StateMachine};
+use smallvec::SmallVec;
 
 use super::Lane;
 use crate::budget::Cost;
@@ -15,6 +16,8 @@ use crate::output::{Output, Sink};
 
 /// What one logged read may cost a lane: the largest answer, and as much again for the work.
 const MAX_COST: Cost = 2 * MAX_LOGGED_READ_BYTES as Cost;
+/// A list of so many parts needs no allocation.
+const USUAL_PARTS: usize = 16;
 
 /// The fields of an [`Addressed::Read`](gridlog_protocol::wire::addressed::Addressed::Read).
 pub(super) struct LoggedRead<'a> {
@@ -34,7 +37,8 @@ impl<S: StateMachine> Lane<S> {
         sink: &mut Sink<'_>,
     ) {
         let LoggedRead { partitions, principal, reply_to, query: bytes } = *read;
-        let ours: Vec<_> = (0..).zip(partitions).filter(|&(_, &id)| self.owns(id)).collect();
+        let ours: SmallVec<[_; USUAL_PARTS]> =
+            (0..).zip(partitions).filter(|&(_, &id)| self.owns(id)).collect();
         let Some(&(_, &partition)) = ours.first() else { return };
         let query = Query { partition, principal, reply_to, bytes };
         let account = sink.out.accounts.open(query.channel());

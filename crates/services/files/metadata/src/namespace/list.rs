@@ -17,11 +17,15 @@ use crate::api::{
     Reply, Wanted,
 };
 use crate::layout::NameRange;
-use crate::store::{DirectoryId, Packed};
+use crate::store::{DirectoryId, Packed, append_number};
 use crate::tree::{LONGEST_WITH_ONE_BYTE_OF_LENGTH, Page, Tree, split_cell};
 
 /// The encoded prefix of `Ok(Answer::Page { .. })`. Every test that decodes that answer checks it.
 const OK_PAGE: [u8; 2] = [0, 5];
+
+/// Guesses, for the first size of a part of a page.
+const USUAL_PART_ENTRIES: usize = 16;
+const USUAL_ENTRY_BYTES: usize = 60;
 
 /// A page is checked whole when it is used, at about this many bytes a nanosecond.
 const CHECKED_BYTES_PER_NS: usize = 10;
@@ -137,7 +141,11 @@ impl Namespace {
             );
         } else {
             let list = |entries: &mut EncodedEntries, name: &[u8], packed: Packed<'_>| {
-                codec::append(serde_bytes::Bytes::new(name), &mut entries.bytes);
+                if entries.count == 0 {
+                    entries.bytes.reserve(most.min(USUAL_PART_ENTRIES) * USUAL_ENTRY_BYTES);
+                }
+                append_number(name.len() as u64, &mut entries.bytes);
+                entries.bytes.extend_from_slice(name);
                 // A part has always had the present layout, which a record of format 3 lacks.
                 match packed.is_format_3() {
                     true => codec::append(&view.attributes(packed), &mut entries.bytes),
