@@ -3,7 +3,7 @@
 use gridlog_machine::{Payload, codec};
 
 use super::file_move::ShortVote;
-use super::votes::{Fact, STEP_FOOTPRINT_BYTES};
+use super::votes::{Fact, STEP_FOOTPRINT_BYTES, facts};
 use crate::search::count_slashes;
 
 /// The first bytes of [`Fact::Payload`] and [`Fact::Report`].
@@ -43,7 +43,13 @@ pub fn payload_of(vote: &[u8]) -> Payload {
 /// The facts of one of this partition's own votes, as far as any can state work or growth. A report is dear to decode.
 fn before_report(mut vote: &[u8]) -> impl Iterator<Item = Fact<'_>> {
     std::iter::from_fn(move || match vote {
-        [] | [REPORT, ..] => None,
+        [] => None,
+        [REPORT, ..] => {
+            let is_cost =
+                |fact| matches!(fact, Fact::Work(_) | Fact::Claim { .. } | Fact::LargeEntry(_));
+            debug_assert!(!facts(vote).any(is_cost), "no cost is stated after a report");
+            None
+        }
         _ if ShortVote::parse(vote).is_some() => None,
         _ => codec::take(&mut vote).ok(),
     })

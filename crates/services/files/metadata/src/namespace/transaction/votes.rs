@@ -354,7 +354,7 @@ pub fn summarize(transaction: &Transaction<'_>) -> Vec<u8> {
     codec::encode(&summary)
 }
 
-fn facts(vote: &[u8]) -> impl Iterator<Item = Fact<'_>> {
+pub fn facts(vote: &[u8]) -> impl Iterator<Item = Fact<'_>> {
     codec::decode_each(vote).map_while(Result::ok)
 }
 
