@@ -231,6 +231,18 @@ class Cluster(Programs):
 
         return within(seconds, are_serving)
 
+    def wait_until_up(self, *names):
+        wait_for(30, lambda: all(self.node(name).get("up") for name in names), "some node did not start")
+
+    def wait_until_saved(self, *replicas):
+        """Waits until all these replicas have saved the last slot that any of them has applied."""
+
+        def slots(field):
+            return [self.part(name, "replica").get(field, 0) for name in replicas]
+
+        goal = max(slots("applied"))
+        wait_for(30, lambda: min(slots("durable")) >= goal, "some replica saves nothing")
+
     def shard_of(self, volume):
         """The shard that holds a volume that is not split."""
         titles, *rows = [line.split() for line in self.run("volume", "list").splitlines()]
@@ -316,8 +328,10 @@ class Cluster(Programs):
 class Launched(Cluster):
     """A cluster that `gridlog up` runs. `name` is its folder in `site`, which may hold it already."""
 
-    def __init__(self, *layout, name=None, settings=None, chooses_ports=False):
+    def __init__(self, *layout, name=None, settings=None, chooses_ports=False, in_memory=False):
         super().__init__(name)
+        if in_memory:
+            self.small_disk(self.dir, 4096)
         is_placed = chooses_ports or os.path.exists(self.config)
         self.up(*layout, *([] if is_placed else ["--base-port", site.ports()]))
         self.read_members()
@@ -371,8 +385,8 @@ class Launched(Cluster):
 class NodeByNode(Launched):
     """A cluster that `gridlog up` has made and stopped, whose nodes the case then runs itself."""
 
-    def __init__(self, *layout, **settings):
-        super().__init__(*layout)
+    def __init__(self, *layout, in_memory=False, **settings):
+        super().__init__(*layout, in_memory=in_memory)
         self.down()
         self.tune(**settings)
 
