@@ -11,7 +11,7 @@ use crate::access::{Credentials, Gate, Rights};
 use crate::wire::part::PartQuery;
 use crate::wire::record::Record;
 use crate::wire::value::Query;
-use crate::{Context, Member, Membership, NodeId, Note, Principal, Route, codec};
+use crate::{Context, Member, Membership, NodeId, Note, Principal, Route};
 
 /// The clients that have proved to have called each sidecar. The driver checks the proofs.
 #[derive(Debug, Default)]
@@ -103,7 +103,7 @@ impl Confinement<'_> {
             return queries;
         }
         let mut kept = Vec::new();
-        each().filter(passes).for_each(|query| codec::append(&query, &mut kept));
+        each().filter(passes).for_each(|query| query.append(&mut kept));
         kept.into()
     }
 }

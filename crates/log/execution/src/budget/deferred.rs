@@ -7,7 +7,7 @@
 use gridlog_flow::{FairQueue, Overload, Shares};
 use gridlog_protocol::wire::receipt::Channel;
 use gridlog_protocol::wire::value::Query;
-use gridlog_protocol::{Cost, PartitionId, Principal, Slot, Time, codec};
+use gridlog_protocol::{Cost, PartitionId, Principal, Slot, Time};
 
 /// A line's queries are stored, and given back to the lane, in chunks of about this size.
 const CHUNK_BYTES: usize = 4 << 10;
@@ -60,7 +60,7 @@ impl DeferredReads {
         }
         let last = self.queue.back_mut(line).expect("the line has an open chunk");
         let before = last.size_bytes();
-        codec::append(query, &mut last.queries);
+        query.append(&mut last.queries);
         self.shares.add(tenant, last.size_bytes() - before);
         true
     }

@@ -1,9 +1,9 @@
 //! A lane's part in the read budget: it begins each round's accounts, and goes on with the reads
 //! that earlier rounds deferred.
 
+use gridlog_protocol::StateMachine;
 use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::record::Record;
-use gridlog_protocol::{StateMachine, codec};
 
 use super::Lane;
 use crate::budget::accounts::Phase;
@@ -77,9 +77,7 @@ impl<S: StateMachine> Lane<S> {
             let index = RecordIndex::new(vec![(chunk.watermark, chunk.queries.into())]);
             let leftovers = self.read_shared(&index, &self.select(&index), out);
             let mut queries = Vec::new();
-            self.answer_leftovers(leftovers, out, |_, query, _, _| {
-                codec::append(query, &mut queries)
-            });
+            self.answer_leftovers(leftovers, out, |_, query, _, _| query.append(&mut queries));
             let cost = gridlog_protocol::Cost::from_nanos(out.accounts.total() - before);
             self.deferred.finish(line, cost, Chunk { queries, ..chunk });
         }

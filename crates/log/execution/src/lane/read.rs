@@ -8,7 +8,7 @@ use gridlog_protocol::wire::frontend::Refusal;
 use gridlog_protocol::wire::part::PartQuery;
 use gridlog_protocol::wire::record::{Entry, Record};
 use gridlog_protocol::wire::value::Query;
-use gridlog_protocol::{PartitionId, Reading, Slot, StateMachine, codec};
+use gridlog_protocol::{PartitionId, Reading, Slot, StateMachine};
 
 use super::Lane;
 use crate::budget::accounts::{AccountId, cost_of};
@@ -172,7 +172,7 @@ impl<S: StateMachine> Lane<S> {
 
 impl Leftovers {
     fn push(&mut self, query: &Query<'_>, watermark: Slot) {
-        codec::append(query, &mut self.queries);
+        query.append(&mut self.queries);
         self.watermarks.push(watermark);
     }
 }

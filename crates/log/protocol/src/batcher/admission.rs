@@ -203,8 +203,13 @@ impl Admission {
     /// Counts a request that has been sent on. A write has gone into the batch with this number.
     #[inline]
     pub fn charge(&mut self, tenant: Principal, bill: &Bill, batch: u64, now: Time) {
+        // An entry costs more than a search.
+        let flows = match self.tenants.get_mut(&tenant) {
+            Some(flows) => flows,
+            None => self.tenants.entry(tenant).or_default(),
+        };
         for &(resource, cost) in &bill.charges {
-            let (Tracked { flow, mix, .. }, outlet) = self.tracked(tenant, resource);
+            let (Tracked { flow, mix, .. }, outlet) = tracked(flows, &mut self.resources, resource);
             flow.on_sent(cost);
             mix.add(bill.way, cost);
             outlet.is_pressed |= flow.is_pressed();
@@ -409,7 +414,7 @@ impl Admission {
         nodes: impl Iterator<Item = NodeId>,
         transit: Transit,
     ) {
-        self.make_outlet(resource);
+        make_outlet(&mut self.resources, resource);
         let largest = (resource == Resource::Log).then(|| self.largest_log_window()).flatten();
         let grants = nodes.filter_map(|node| self.grants.get(&(resource, node)));
         let grant = grants.min_by_key(|it| it.horizon);
@@ -465,37 +470,42 @@ impl Admission {
     }
 
     #[inline]
-    fn make_outlet(&mut self, resource: Resource) {
-        if self.resources.len() <= resource.index() {
-            self.resources.resize_with(resource.index() + 1, Outlet::default);
-        }
-    }
-
-    #[inline]
     fn flow(
         &mut self,
         tenant: Principal,
         resource: Resource,
     ) -> (&mut Flow<Line, Held>, &mut Outlet) {
-        let (tracked, outlet) = self.tracked(tenant, resource);
-        (&mut tracked.flow, outlet)
-    }
-
-    #[inline]
-    fn tracked(&mut self, tenant: Principal, resource: Resource) -> (&mut Tracked, &mut Outlet) {
-        self.make_outlet(resource);
         let flows = self.tenants.entry(tenant).or_default();
-        if flows.len() <= resource.index() {
-            add_flows(flows, &self.resources[..=resource.index()]);
-        }
-        (&mut flows[resource.index()], &mut self.resources[resource.index()])
+        let (tracked, outlet) = tracked(flows, &mut self.resources, resource);
+        (&mut tracked.flow, outlet)
     }
 }
 
-/// Gives a tenant a flow to each of these resources that it lacks one for.
+/// Invariant: no tenant has more flows than there are outlets.
+#[inline(always)]
+fn tracked<'a>(
+    flows: &'a mut Vec<Tracked>,
+    resources: &'a mut Vec<Outlet>,
+    resource: Resource,
+) -> (&'a mut Tracked, &'a mut Outlet) {
+    if flows.len() <= resource.index() {
+        add_flows(flows, resources, resource);
+    }
+    (&mut flows[resource.index()], &mut resources[resource.index()])
+}
+
+#[inline]
+fn make_outlet(resources: &mut Vec<Outlet>, resource: Resource) {
+    if resources.len() <= resource.index() {
+        resources.resize_with(resource.index() + 1, Outlet::default);
+    }
+}
+
+/// Gives a tenant a flow to each resource that it lacks one for, up to `last`.
 #[cold]
-fn add_flows(flows: &mut Vec<Tracked>, resources: &[Outlet]) {
-    for outlet in &resources[flows.len()..] {
+fn add_flows(flows: &mut Vec<Tracked>, resources: &mut Vec<Outlet>, last: Resource) {
+    make_outlet(resources, last);
+    for outlet in &resources[flows.len()..=last.index()] {
         flows.push_mut(Tracked::default()).flow.window = outlet.default_window;
     }
 }

@@ -111,6 +111,7 @@ impl Client {
     }
 
     /// Logs that the session is alive, unless that was done a moment ago.
+    #[inline]
     fn renew(&mut self, client: ClientId, floor: Seq, writes: &mut Writes, cx: &Context) {
         let (renewed, due) = &mut self.renewed;
         if *due <= cx.now {

@@ -1,9 +1,9 @@
 //! Queries waiting to leave, grouped by shard.
 
 use bytes::Bytes;
-use serde::Serialize;
 
-use crate::{ShardId, codec};
+use crate::ShardId;
+use crate::wire::value::Query;
 
 #[derive(Default)]
 pub(super) struct Outbox {
@@ -18,14 +18,14 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn push(&mut self, shard: ShardId, record: &impl Serialize) {
+    pub fn push(&mut self, shard: ShardId, query: &Query) {
         let index = usize::from(shard.0);
         if index >= self.buffers.len() {
             self.buffers.resize_with(index + 1, Vec::new);
         }
         let buffer = &mut self.buffers[index];
         let before = buffer.len();
-        codec::append(record, buffer);
+        query.append(buffer);
         self.bytes += buffer.len() - before;
     }
 

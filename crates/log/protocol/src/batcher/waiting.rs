@@ -11,7 +11,7 @@ use super::outbox::Outbox;
 use super::shards::Shards;
 use crate::wire::feed::Question;
 use crate::wire::value::Query;
-use crate::{Context, NodeId, ShardId, codec};
+use crate::{Context, NodeId, ShardId};
 
 #[derive(Default)]
 pub(super) struct Waiting {
@@ -39,7 +39,7 @@ impl Waiting {
         {
             let queries = self.by_replica.entry(replica).or_default();
             let before = queries.len();
-            codec::append(query, queries);
+            query.append(queries);
             self.by_replica_bytes += queries.len() - before;
         } else {
             self.by_shard.push(shard, query);

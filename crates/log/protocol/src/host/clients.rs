@@ -129,6 +129,9 @@ impl<R: ReplicaRole> Host<R> {
         rights: &Rights,
         requests: &mut &'a [u8],
     ) -> Result<Option<Request<'a>>, Malformed> {
+        if let Some(request) = Request::take_usual(requests) {
+            return Ok(Some(request));
+        }
         // An order may hold a membership, which decodes to many times its size. So one that will
         // be denied is not decoded, and since its end is then unknown, the frame ends with it.
         if !rights.include_orders()

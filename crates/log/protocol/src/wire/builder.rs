@@ -59,7 +59,7 @@ impl BatchBuilder {
         let placed = Placed { partition, offset: self.shards_width, command };
         let buffer = buffer_of(&mut self.shards, shard);
         let before = buffer.records.len();
-        codec::append(&placed.after(&mut buffer.last_sender), &mut buffer.records);
+        placed.append_after(&mut buffer.last_sender, &mut buffer.records);
         self.shards_bytes += buffer.records.len() - before;
         self.shards_width += command.width;
     }

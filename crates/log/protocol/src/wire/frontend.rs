@@ -10,6 +10,7 @@ use super::catch_up::{Answer, Question};
 use super::feed;
 use super::load::Sample;
 use super::status::Status;
+use super::varint::{take_string, take_u16, take_u32, take_u64};
 pub use crate::log_format::{PROVISIONAL_TTL_MS, REMEMBERED_WRITES};
 use crate::{
     BackupPlaces, ClientId, ConnId, Epoch, LogId, Membership, NodeId, Participants, PartitionId,
@@ -133,6 +134,43 @@ impl Request<'_> {
     pub(crate) fn tag_of_order(mut bytes: &[u8]) -> Option<Tag> {
         let is_order = codec::take(&mut bytes) == Ok(Request::ADMIN_VARIANT);
         is_order.then(|| codec::take(&mut bytes).ok())?
+    }
+
+    /// Decodes a read or a write of one partition from the front of `bytes`, several times as quickly as the
+    /// codec does. Anything else is left there for the codec.
+    #[inline(always)]
+    pub(crate) fn take_usual<'a>(bytes: &mut &'a [u8]) -> Option<Request<'a>> {
+        const WRITE: u8 = 0;
+        const READ: u8 = 1;
+        const ONE_PARTITION: u8 = 0;
+        let (&variant, mut rest) = bytes.split_first()?;
+        let from = &mut rest;
+        let tag = Tag(take_u64(from)?);
+        let request = match variant {
+            READ => Request::Read {
+                tag,
+                partition: PartitionId(take_u16(from)?),
+                query: take_string(from)?,
+            },
+            WRITE => {
+                let client = ClientId(take_u64(from)?);
+                let (seq, floor) = (Seq(take_u64(from)?), Seq(take_u64(from)?));
+                from.split_off_first().filter(|&&it| it == ONE_PARTITION)?;
+                let (route, width) = (Route::One(PartitionId(take_u16(from)?)), take_u32(from)?);
+                Request::Write {
+                    tag,
+                    client,
+                    seq,
+                    floor,
+                    route,
+                    width,
+                    command: take_string(from)?,
+                }
+            }
+            _ => return None,
+        };
+        *bytes = rest;
+        Some(request)
     }
 
     /// Whether it only sets up a connection, so that the requests that follow can be answered.

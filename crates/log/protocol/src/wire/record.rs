@@ -11,11 +11,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::addressed::{Envelope, Head};
 use super::value::{Command, Placed, Query, ReplyTo};
-use super::varint::{take_u32, take_u64};
+use super::varint::{self, take_u32, take_u64};
 use crate::{ClientId, ConnId, NodeId, PartitionId, Principal, Seq, Tag, codec};
 
-/// Room for the longest encoding of a [`Sender`] or a head.
-const MAX_PART_BYTES: usize = 5 + 8 + 3 * 10;
+/// Room for a record's number, its [`Sender`], its head and the three lengths.
+const MAX_FRONT_BYTES: usize = 128;
 
 /// What an addressed record has in the place of a partition.
 const ADDRESSED: u32 = 1 << 16;
@@ -43,7 +43,7 @@ pub struct Record<'a> {
 }
 
 /// What the commands of one packet have in common. It would be a third of a small command.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sender {
     unbatcher: NodeId,
     conn: ConnId,
@@ -52,7 +52,6 @@ pub struct Sender {
     floor: Seq,
 }
 
-#[derive(Serialize)]
 struct PlacedHead {
     tag: Tag,
     seq: Seq,
@@ -81,10 +80,52 @@ impl PlacedHead {
     }
 }
 
-/// A command that is encoded for one place in a slice. See [`Placed::after`].
-struct Sequel<'a> {
-    placed: Placed<'a>,
-    sender: Option<Sender>,
+/// Writes all that precedes a record's last string, straight into the end of its buffer.
+struct Front<'a> {
+    bytes: &'a mut [u8; MAX_FRONT_BYTES],
+    length: usize,
+}
+
+impl Front<'_> {
+    /// Appends a record. `strings` writes its first two.
+    #[inline(always)]
+    fn append(
+        partition: PartitionId,
+        strings: impl FnOnce(&mut Front<'_>),
+        last: &[u8],
+        to: &mut Vec<u8>,
+    ) {
+        let start = to.len();
+        to.extend_from_slice(&[0; MAX_FRONT_BYTES]);
+        let bytes = to.last_chunk_mut().expect("it has just been added");
+        let mut front = Front { bytes, length: 0 };
+        front.number(partition.0.into());
+        strings(&mut front);
+        front.number(last.len() as u64);
+        let length = front.length;
+        to.truncate(start + length);
+        to.extend_from_slice(last);
+    }
+
+    /// A string of under 128 bytes, whose length therefore takes one.
+    #[inline(always)]
+    fn string(&mut self, fields: impl FnOnce(&mut Self)) {
+        let start = self.length;
+        self.length += 1;
+        fields(self);
+        self.bytes[start] = (self.length - start - 1) as u8;
+    }
+
+    #[inline(always)]
+    fn number(&mut self, number: u64) {
+        self.length += varint::put(number, &mut self.bytes[self.length..]);
+    }
+
+    #[inline(always)]
+    fn conn(&mut self, conn: ConnId) {
+        self.bytes[self.length..][..8].copy_from_slice(&conn.0.to_le_bytes());
+        self.length += 8;
+    }
 }
 
 /// The entries that lie end to end in some bytes, up to the first that is garbled.
@@ -262,14 +303,49 @@ impl<'a> Record<'a> {
     }
 }
 
-impl<'a> Placed<'a> {
-    /// A shorter encoding, for the end of a slice whose last command had the sender `last`.
+impl Placed<'_> {
+    /// Adds it to a slice whose last command had the sender `last`, which need not be repeated.
     #[inline]
-    pub fn after(self, last: &mut Option<Sender>) -> impl Serialize + use<'a> {
-        let Command { reply_to, principal, client, floor, .. } = self.command;
-        let ReplyTo { unbatcher, conn, .. } = reply_to;
-        let sender = Sender { unbatcher, conn, principal, client, floor };
-        Sequel { placed: self, sender: (last.replace(sender) != Some(sender)).then_some(sender) }
+    pub fn append_after(self, last: &mut Option<Sender>, to: &mut Vec<u8>) {
+        let Command { reply_to, principal, client, seq, floor, width, bytes } = self.command;
+        let ReplyTo { unbatcher, conn, tag } = reply_to;
+        let sender = Some(Sender { unbatcher, conn, principal, client, floor });
+        let is_new = *last != sender;
+        let strings = |front: &mut Front<'_>| {
+            front.string(|it| {
+                if is_new {
+                    *last = sender;
+                    it.number(unbatcher.0.into());
+                    it.conn(conn);
+                    it.number(principal.0);
+                    it.number(client.0);
+                    it.number(floor.0);
+                }
+            });
+            front.string(|it| {
+                it.number(tag.0);
+                it.number(seq.0);
+                it.number(self.offset.into());
+                it.number(width.into());
+            });
+        };
+        Front::append(self.partition, strings, bytes, to);
+    }
+}
+
+impl Query<'_> {
+    #[inline]
+    pub fn append(&self, to: &mut Vec<u8>) {
+        let strings = |front: &mut Front<'_>| {
+            front.string(|_| {});
+            front.string(|it| {
+                it.number(self.principal.0);
+                it.number(self.reply_to.unbatcher.0.into());
+                it.conn(self.reply_to.conn);
+                it.number(self.reply_to.tag.0);
+            });
+        };
+        Front::append(self.partition, strings, self.bytes, to);
     }
 }
 
@@ -305,36 +381,25 @@ fn take_bytes<'a>(from: &mut &'a [u8]) -> Option<&'a [u8]> {
     from.split_off(..length)
 }
 
-#[inline]
-fn encode<'a>(part: &impl Serialize, buffer: &'a mut [u8; MAX_PART_BYTES]) -> &'a [u8] {
-    postcard::to_slice(part, buffer).expect("any part fits")
-}
-
-impl Serialize for Sequel<'_> {
-    #[inline]
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Placed { partition, offset, command } = self.placed;
-        let Command { reply_to, seq, width, bytes, .. } = command;
-        let [for_sender, for_head] = &mut [[0; MAX_PART_BYTES]; 2];
-        let sender = self.sender.map_or(&[][..], |sender| encode(&sender, for_sender));
-        let head = encode(&PlacedHead { tag: reply_to.tag, seq, offset, width }, for_head);
-        Record { partition, sender, head, bytes }.serialize(to)
-    }
+/// For the few that do not go straight into a batch.
+fn serialize_record<S: Serializer>(
+    append: impl FnOnce(&mut Vec<u8>),
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    let mut encoded = Vec::new();
+    append(&mut encoded);
+    codec::decode::<Record>(&encoded).expect("it has just been encoded").serialize(to)
 }
 
 impl Serialize for Placed<'_> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        self.after(&mut None).serialize(to)
+        serialize_record(|bytes| self.append_after(&mut None, bytes), to)
     }
 }
 
 impl Serialize for Query<'_> {
-    #[inline]
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Query { partition, principal, reply_to, bytes } = *self;
-        let buffer = &mut [0; MAX_PART_BYTES];
-        let head = encode(&(principal, reply_to), buffer);
-        Record { partition, sender: &[], head, bytes }.serialize(to)
+        serialize_record(|bytes| self.append(bytes), to)
     }
 }
 
@@ -347,7 +412,8 @@ impl<'de: 'a, 'a> Deserialize<'de> for Query<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::frontend::{MAX_COMMAND_BYTES, Response, append_result};
+    use crate::Route;
+    use crate::wire::frontend::{MAX_COMMAND_BYTES, Request, Response, append_result};
 
     #[test]
     fn the_quick_forms_agree_with_the_codec_whatever_one_byte_is() {
@@ -383,6 +449,54 @@ mod tests {
     }
 
     #[test]
+    fn usual_requests_decode_as_with_the_codec_whatever_one_byte_is_and_wherever_they_end() {
+        let (tag, partition, bytes) = (Tag(1 << 40), PartitionId(u16::MAX), &[7; 130]);
+        let (client, seq, floor) = (ClientId(u64::MAX), Seq(200), Seq(3));
+        let (route, width) = (Route::One(partition), u32::MAX);
+        let write = Request::Write { tag, client, seq, floor, route, width, command: bytes };
+        for request in [write, Request::Read { tag, partition, query: bytes }] {
+            let sound = codec::encode(&request);
+            assert_eq!(Request::take_usual(&mut &sound[..]), Some(request));
+            let cut = (0..sound.len()).map(|length| sound[..length].to_vec());
+            let places = (0..40).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)));
+            let changed =
+                places.map(|(at, byte)| [&sound[..at], &[byte], &sound[at + 1..]].concat());
+            for encoded in cut.chain(changed) {
+                let (mut ours, mut theirs) = (&encoded[..], &encoded[..]);
+                if let Some(request) = Request::take_usual(&mut ours) {
+                    assert_eq!(codec::take(&mut theirs), Ok(request));
+                }
+                assert_eq!(ours, theirs);
+            }
+        }
+    }
+
+    #[test]
+    fn records_have_the_codecs_bytes_for_numbers_of_every_length() {
+        for number in (0..64).flat_map(|bits| [1 << bits, u64::MAX >> bits]).chain([0]) {
+            let (short, partition) = (number as u32, PartitionId(number as u16));
+            let (unbatcher, conn, tag) = (NodeId(short), ConnId(!number), Tag(number));
+            let (principal, client) = (Principal(number ^ 1), ClientId(number ^ 2));
+            let (seq, floor, width) = (Seq(number ^ 3), Seq(number ^ 4), short ^ 5);
+            let (reply_to, bytes) =
+                (ReplyTo { unbatcher, conn, tag }, &vec![7; short as usize % 999]);
+            let encode = |sender, head| codec::encode(&Record { partition, sender, head, bytes });
+            let sender = codec::encode(&(unbatcher, conn, principal, client, floor));
+            let head = codec::encode(&(tag, seq, short ^ 6, width));
+            let of_query = codec::encode(&(principal, reply_to));
+
+            let (mut last, mut all) = (None, Vec::new());
+            let command = Command { reply_to, principal, client, seq, floor, width, bytes };
+            let placed = Placed { partition, offset: short ^ 6, command };
+            placed.append_after(&mut last, &mut all);
+            placed.append_after(&mut last, &mut all);
+            Query { partition, principal, reply_to, bytes }.append(&mut all);
+            let expected = [encode(&sender, &head), encode(&[], &head), encode(&[], &of_query)];
+            assert_eq!(all, expected.concat());
+        }
+    }
+
+    #[test]
     fn the_largest_commands_read_back_though_senders_are_left_out() {
         let (most, bytes) = (u64::MAX, &vec![7; MAX_COMMAND_BYTES][..]);
         let command = Command {
@@ -397,7 +511,7 @@ mod tests {
         let placed = Placed { partition: PartitionId(u16::MAX), offset: u32::MAX - 1, command };
         let other = Placed { command: Command { floor: Seq(1), ..command }, ..placed };
         let (all, mut last, mut encoded) = ([placed, placed, other, placed], None, Vec::new());
-        all.iter().for_each(|placed| codec::append(&placed.after(&mut last), &mut encoded));
+        all.iter().for_each(|placed| placed.append_after(&mut last, &mut encoded));
         assert!(Record::commands(Record::each(&encoded)).eq(all));
         assert!(Record::commands(Record::each(&encoded).skip(1)).eq(all[1..].iter().copied()));
         let located = Location::each(&encoded).map(|it| match it.entry_in(&encoded) {

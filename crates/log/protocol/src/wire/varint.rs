@@ -27,6 +27,20 @@ pub(super) fn take_u32(from: &mut &[u8]) -> Option<u32> {
     take_bytewise(from, 0, 0).filter(|_| before - from.len() <= 5)?.try_into().ok()
 }
 
+/// The same, to three.
+#[inline(always)]
+pub(super) fn take_u16(from: &mut &[u8]) -> Option<u16> {
+    let before = from.len();
+    take_bytewise(from, 0, 0).filter(|_| before - from.len() <= 3)?.try_into().ok()
+}
+
+/// Bytes that follow their length.
+#[inline(always)]
+pub(super) fn take_string<'a>(from: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = take_bytewise(from, 0, 0)?.try_into().ok()?;
+    from.split_off(..length)
+}
+
 #[inline(always)]
 fn take_bytewise(from: &mut &[u8], mut number: u64, mut shift: u32) -> Option<u64> {
     loop {
@@ -57,6 +71,18 @@ pub(super) fn append(mut number: u64, to: &mut Vec<u8>) {
         number >>= 7;
     }
     to.push(number as u8);
+}
+
+/// Writes at the front of `to`, which must have room for ten bytes, and returns the length.
+#[inline(always)]
+pub(super) fn put(mut number: u64, to: &mut [u8]) -> usize {
+    let mut length = 0;
+    while number >= 0x80 {
+        to[length] = number as u8 | 0x80;
+        (number, length) = (number >> 7, length + 1);
+    }
+    to[length] = number as u8;
+    length + 1
 }
 
 #[cfg(test)]

@@ -65,11 +65,11 @@ impl Reads {
         for query in Record::each(queries).filter_map(Record::query) {
             let before = kept.len();
             if self.added.has_room(query.principal, free_bytes) {
-                codec::append(&query, &mut kept);
+                query.append(&mut kept);
                 let overhead = if before == 0 { OVERHEAD_BYTES } else { 0 };
                 self.added.add(query.principal, kept.len() - before + overhead);
             } else {
-                codec::append(&query, &mut refused);
+                query.append(&mut refused);
             }
         }
         (kept, refused)
