@@ -211,6 +211,43 @@ idle() {
     | \"with no load, the busiest node \(max | round / 10)% of a core, the mean \(add / length | round / 10)%\"")"
 }
 
+# many_nodes SHARDS: about six nodes for each shard, half of them sidecars. Their CPU and memory with no
+# load, and then the latency of 2,000 requests a second.
+many_nodes() {
+  local began=$SECONDS before processes
+  start_cluster --shards "$1" --replicas 3 --lanes 1 --sidecars $((3 * $1 - 24)) --unbatchers 0 --leaders 3 --proxies 16 --grid 3x2
+  echo "started in $((SECONDS - began)) s"
+  processes=$(ask '.nodes[] | "/proc/\(.pid)"')
+  ticks() { awk '{ sum += $14 + $15 } END { print sum }' $(printf '%s/stat ' $processes); }
+  sleep 3
+  before=$(ticks)
+  sleep 5
+  jq -nr "\"$(wc -l <<<"$processes") nodes take \(($(ticks) - $before) / 5 / $(getconf CLK_TCK)) cores with no load\""
+  awk '/^Pss_Anon/ { sum += $2 } END { printf "and %d MiB\n", sum / 1024 }' $(printf '%s/smaps_rollup ' $processes)
+  trial $mix 2000 5 --files 100000 --threads 2 --connections 100
+  show "many nodes"
+}
+
+# dead_server RATE: on three servers, the one that leads is frozen 2 s into 6 s of load. Once it is back,
+# the one that leads then is killed in the same way.
+dead_server() {
+  local mix=workloads/one-volume.toml signal pid begin running
+  LAYOUT=${LAYOUT:---servers 3 --tls --pin} start_for $mix
+  trial $mix "$1" 10 --warmup 0
+  for signal in STOP KILL; do
+    pid=$(node_has "$(ask .leader)" .pid) begin=$((EPOCHSECONDS + 2))
+    trial $mix "$1" 6 --start-at $begin --warmup 1 &
+    running=$!
+    sleep "$(jq -n "$begin + 3 - now")"
+    kill -s $signal "$pid"
+    sleep 4.2
+    [[ $signal == KILL ]] || kill -s CONT "$pid"
+    wait $running
+    echo "$signal: $(last lost); slow at $(last slow_spells); p99 $(last p99s)"
+    [[ $signal == KILL ]] || timeout 60 bash -c "until $gridlog health &>/dev/null; do sleep 0.1; done"
+  done
+}
+
 # leader RATE: the leader's CPU with twice the acceptors and replicas, and with names 4 times as long.
 leader() {
   local usual=${LAYOUT:-$(layout_for $mix)} case
@@ -532,6 +569,7 @@ roll() {
 }
 
 case ${1:-} in
+  many_nodes | dead_server) "$@" ;;
   number | hold | idle | leader | kills | connections | ablation | secure | shards | large | small_disk | rebuild) "$@" ;;
   processes | library | churn | restarts | catch_up | move | spread | spread_or_whole | grow | dead_shard | crossing | large_renames | reap | roll) "$@" ;;
   *) sed -n '2,/^# shellcheck/{/shellcheck/d;s/^# \?//p}' "$0" >&2; exit 2 ;;
