@@ -6,7 +6,7 @@ use crate::wire::builder::BatchBuilder;
 use crate::wire::rebuild::rebuild;
 use crate::wire::value::{Batch, Broadcast, Command, ReplyTo};
 use crate::{
-    ClientId, ConnId, Participants, PartitionId, Role, Seq, Settings, ShardId, Tag, testing,
+    ClientId, ConnId, Participants, PartitionId, Role, Seq, Settings, ShardId, Tag, codec, testing,
 };
 
 const SIDECAR: NodeId = NodeId(90);
