@@ -59,7 +59,7 @@ async def run(address, gateway):
     before = time.process_time()
     await asyncio.sleep(15)
     cores = (time.process_time() - before) / 15
-    is_busy = exceeds(cores, 0.25) and (CONTROL or "WATCHES" not in os.environ)
+    is_busy = (CONTROL or "WATCHES" not in os.environ) and exceeds(cores, 0.25)
     return opened < WATCHES or bool(+failures) or exceeds(max(took), 1) or is_busy, (
         f"{state()}, {cores:.2f} cores while idle, failures: {dict(+failures)}"
     )
