@@ -16,6 +16,7 @@ mod segment;
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{LogId, Slot};
@@ -29,6 +30,8 @@ use crate::{File, Fs};
 /// A segment is full once its slots reach the limit, or it does with its padding. The latter needs
 /// at least this many pages, or a small limit would start a file every few saves.
 const LEAST_PADDED_PAGES: u64 = 1024;
+/// An archiver reads nothing during an upload, so it may be a few segments behind at the peak.
+const SEGMENTS_CACHED_FOR_A_READER: u8 = 4;
 
 /// An open journal. It may have gaps, and only the slots before the first gap after the manifest
 /// count as [`durable`](Self::durable).
@@ -44,6 +47,8 @@ pub struct Journal<F: Fs> {
     open: Option<F::File>,
     /// The last save that was replayed, until it has been copied. Nothing is appended meanwhile.
     uncopied: Vec<(Slot, Value)>,
+    /// The slots of that save that were never copied, since the manifest covered them. The disk may lack them.
+    unproven: Range<Slot>,
     /// Segments whose slots are all in later ones. They are removed once `uncopied` is durable.
     replaced: Vec<Name>,
     /// Segments that could not be replayed. They are removed before a new slot is appended.
@@ -54,9 +59,9 @@ pub struct Journal<F: Fs> {
     /// Segments that the manifest covers, waiting to be reused or freed.
     spent: Vec<Segment>,
     recycles: bool,
-    /// Whether somebody has read to the end since the last segment began. That segment then stays in the page
-    /// cache, or an archiver would fetch each save from the disk again, and hold up the next.
-    is_followed: bool,
+    /// Once somebody has read to the end, this many segments stay in the page cache until they have been read,
+    /// beginning with the last. Otherwise an archiver would fetch each save from the disk, and hold up the next.
+    segments_to_cache: u8,
     /// The slots after this one stay in `segments`, where peers can read them, even once the
     /// manifest covers them.
     kept_after: Slot,
@@ -90,6 +95,11 @@ impl<F: Fs> Journal<F> {
     /// them may be the one that really holds them, so none of those may go meanwhile.
     fn in_doubt(&self) -> &[(Slot, Value)] {
         &self.uncopied[self.uncopied.partition_point(|(slot, _)| *slot <= self.manifest_slot)..]
+    }
+
+    /// Where the save that awaits its copy begins. Only the cache may have it, so it is not read from its file.
+    fn first_uncopied(&self) -> Slot {
+        self.uncopied.first().map_or(Slot::MAX, |&(slot, _)| slot)
     }
 
     /// Whether a read gave `EIO` while the journal was opened. It may reach further another time.
@@ -206,16 +216,19 @@ impl<F: Fs> Journal<F> {
 
     /// Makes the last save that was replayed durable. Returns false if the disk has no room.
     fn finish_copy(&mut self) -> io::Result<bool> {
-        let mut slots = std::mem::take(&mut self.uncopied);
-        slots.retain(|(slot, _)| *slot > self.manifest_slot);
+        let all = std::mem::take(&mut self.uncopied);
+        let (covered, slots) = all.split_at(all.partition_point(|it| it.0 <= self.manifest_slot));
         if let Some(original) = self.segments.back().filter(|_| !slots.is_empty()) {
-            match self.save(original.header.name.log, &slots, true) {
+            match self.save(original.header.name.log, slots, true) {
                 Err(error) if is_out_of_space(&error) => {
-                    self.uncopied = slots;
+                    self.uncopied = all;
                     return Ok(false);
                 }
                 saved => _ = saved?,
             }
+        }
+        if let Some((first, last)) = covered.first().zip(covered.last()) {
+            self.unproven = first.0..last.0.next();
         }
         self.set_aside.extend(self.replaced.extract_if(.., |it| self.partly_read.contains(it)));
         self.replaced.drain(..).try_for_each(|name| remove(&self.fs, name))?;
@@ -237,8 +250,10 @@ impl<F: Fs> Journal<F> {
         };
         let ended = self.open.take_if(|_| !self.segments.back().is_some_and(follows));
         if let Some(file) = ended {
-            file.evict();
-            self.is_followed = false;
+            self.segments_to_cache = self.segments_to_cache.saturating_sub(1);
+            if self.segments_to_cache == 0 {
+                file.evict();
+            }
         }
         let (file, new) = match self.open.take() {
             Some(file) => (file, None),
@@ -258,7 +273,7 @@ impl<F: Fs> Journal<F> {
             undone.and(Err(error))
         })?;
         file.sync().map_err(fatal)?;
-        if !self.is_followed {
+        if self.segments_to_cache == 0 {
             file.evict();
         }
         if let Some(segment) = new {
@@ -392,21 +407,29 @@ impl<F: Fs> Journal<F> {
     ) -> io::Result<Option<Page>> {
         let (mut values, mut bytes, mut next) = (Vec::new(), 0, after.next());
         let wants_more = |next, bytes| next <= through && (bytes == 0 || bytes < max_bytes);
+        let first_uncopied = self.first_uncopied();
         // A page that ended with its segment would cost the reader a round trip for the rest.
         while let Some(index) = self.index_of(next).filter(|_| wants_more(next, bytes)) {
             if self.segments[index].is_unread {
                 self.build_index(index)?;
                 continue;
             }
-            self.read_segment(index, next, false, |value, _| {
+            let from = next;
+            let mut take = |value: Value| {
                 bytes += value.size_bytes() as u64;
                 values.push(value);
                 next = next.next();
-                wants_more(next, bytes)
-            })?;
+                wants_more(next, bytes) && next < first_uncopied
+            };
+            match self.uncopied.binary_search_by_key(&from, |&(slot, _)| slot) {
+                Ok(at) => _ = take(self.uncopied[at].1.clone()),
+                Err(_) => self.read_segment(index, from, false, |value, _| take(value))?,
+            }
         }
         let more = self.index_of(next).is_some();
-        self.is_followed |= !more && !values.is_empty();
+        if !more && !values.is_empty() {
+            self.segments_to_cache = SEGMENTS_CACHED_FOR_A_READER;
+        }
         Ok((more || !values.is_empty()).then_some(Page { values, more }))
     }
 
@@ -418,8 +441,8 @@ impl<F: Fs> Journal<F> {
         mut after: Slot,
         mut max_bytes: u64,
     ) -> io::Result<Option<Slot>> {
-        // Only the cache may have a save that awaits its copy, and a check would evict it.
-        let in_doubt = self.uncopied.first().map_or(Slot::MAX, |&(slot, _)| slot);
+        // A check would evict that save from the cache.
+        let in_doubt = self.first_uncopied();
         while max_bytes > 0 {
             let is_left = |it: &Segment| {
                 (self.manifest_slot.next()..in_doubt).contains(&it.last)
@@ -483,6 +506,9 @@ impl<F: Fs> Journal<F> {
                     break;
                 }
             }
+            if self.segments_to_cache > 0 && !is_last && records.slot > segment.last {
+                file.evict();
+            }
             // A restart would not reach a save that followed a bad closing frame.
             if is_check && is_last && records.slot > segment.last {
                 _ = records.next();
@@ -492,9 +518,11 @@ impl<F: Fs> Journal<F> {
         });
         match read {
             Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => {
-                tracing::error!("the file {} is damaged at slot {at}: {error}", segment.name());
                 segment.damaged_at = Some(at);
-                self.damage_count += 1;
+                if !self.unproven.contains(&at) {
+                    tracing::error!("the file {} is damaged at slot {at}: {error}", segment.name());
+                    self.damage_count += 1;
+                }
                 Ok(())
             }
             other => other,
