@@ -171,6 +171,40 @@ Nine runs then moved nothing. That is weak proof, since those imports took 5 to 
 | `former-sidecars-fill-the-membership`, once | It reached its limit of 600 s while still making progress, on a machine whose load was over 100. Not traced further |
 | `a_nodes_own_work_gets_a_smaller_window_of_the_log_than_a_tenants` | [The rule that it tested had been removed on purpose](changed-tests.md#the-planner-has-a-tenants-share) |
 
+## A reading of every case
+
+CI had refused three of six submissions, each for one fault case. The last was [a trigger that compression had made harmless](bugs/plain-leader-keeps-a-bad-link.md#compression-made-the-large-write-small).
+So we read all the cases for other ways to fail by chance. An independent review read each change, and found the cases as strict as before. Only the last kind below was seen to fail.
+
+| Kind | Cases | Change |
+| --- | --: | --- |
+| It slept, and took it that replicas had saved, started or stored a verdict, or that the log was trimmed | 11 | It sleeps as long as before, and then waits for that |
+| It ran `du` on a running node's folder, or read its files. Both fail if the node deletes one meanwhile, and two cases did so just as trimming resumed | 10 | The harness passes over a file that has gone |
+| It looked once, for a client at its sidecar, a line in a log, a full log, or two calm seconds | 6 | It waits |
+| It bounds a wait by a second or less, on a disk that all the cases share | 4 | Its cluster is in memory |
+| Its load had a fixed time to get ready: 2 to 3 s, or 35 s for 8,000 sessions | All that use `Load` | A load that starts late has met no fault, so that counts as a miss |
+
+**The disk does stall.** A probe that synced a page ten times a second saw 1.33, 0.72 and 0.38 s in an hour of tests and builds. The four cases in memory no longer see waits for a disk, which their bugs do not need.
+`mkdir-parents-locks-the-volume` and `lists-of-expired-trash` still fail on 0.2.0. `refused-deletes-stall-a-lane` cannot set itself up there, and the fourth was not tried on a build with its bug.
+The cases of bad links stay on the disk, since quicker syncs would make their batches smaller and the fault milder.
+
+**Overload was a poor way to find chance.** We ran two to four runners on the same twelve cores. The light cases did not fail once. Cases that are meant to have cores of their own failed for lack of them:
+`stalls-pass-the-memory-bound`, `frozen-member-fills-its-process` and `one-dead-write-stalls-the-session` did not reach their loads, and `sick-proxy-keeps-its-work` twice passed its bound, with medians of 155 and 243 ms for the usual 3.
+Overload also hides a race that is lost on a quick machine, as the plain leader's was.
+
+These margins were looked at and left:
+
+| Case | Measured | Bound | What we know |
+| --- | --- | --- | --- |
+| `random-mix-passes-the-memory-bound` | 350 to 403 MiB in 8 runs | 428 | One seed gave both 371 and 403. In the traced runs the peak came while large files were overwritten with smaller data, which leaves holes in the allocator's pages. The 403 was not traced |
+| `deaf-sidecars-overrun-a-replica` | 153 to 175 MiB in 6 runs | 192 | Not traced |
+| `gateway-exits-late` | 11.02 to 11.06 s | 11.5 | Two timers, with no disk in the way |
+| `former-sidecars-fill-the-membership` | 239 and 253 s | 600 | Each round of 6,000 sidecars takes 14 s, and later ones are no slower. The one timeout came at a load of over 100 |
+| `health-misses-the-rule-of-two-zones` | A grid shrank in 10.8 to 13.0 s in 60 runs, and once in 29.45 s under the worst overload | 30 | A repair that fails is tried again after 10 s, and then after 20. That run's log was not kept |
+| `promised-times-are-missed`, an open bug | 2.8 to 7.5 s in 13 runs | Over 2 | It showed at every first attempt |
+
+Other cases still fill logs and links with one repeated letter, which now takes a quarter of the room. They pass, but `long-log-uses-up-an-acceptors-files` may no longer write enough segments to show its bug. That was not tried.
+
 ## Two retired layouts
 
 - **The wire's `OpenSession`** is denied, and its number is reserved. No client of 0.2.0 or 0.3.0 sends it. Tests open provisional sessions instead, and the fault suite's own client confirms each, so its sessions have the same term as before.

@@ -46,3 +46,20 @@ carried `Message::Unbatcher`. CI's gap of 0.42 s fits a handover just after the 
 counters show a drop. Both demands, their limits and the load are unchanged, and the 5 s still count from the rule.
 
 It passed 40 runs of 40, on a machine of 32 cores whose load rose above 170. Both links had lost a packet within 0.04 s, and the longest gap was 0.58 s. Its control passes. With the planted bug `plain-leader-ignores-lag` it failed 4 runs of 4, on both demands: the leader stayed, and clients were stalled for 88 to 91% of the time.
+
+## Compression made the large write small
+
+**How it showed.** In CI the set-up failed: "a follower sent the leader no large packet".
+
+**Cause.** The write of 3 kB was one letter repeated. From format 6 a proxy leader compresses a slot to as little as a quarter, so the write fitted a packet that the rule lets through.
+The fault then began only when the load happened to send something large, as before the last mending. The case usually passed, so nobody saw that its trigger had stopped working.
+
+**How we knew.** With the load at one request a second, the counters were read 0.3 s after the write:
+
+| The write's names | Runs in which both links had dropped a packet |
+| --- | --: |
+| One letter repeated | 1 of 6 |
+| Noise | 6 of 6 |
+
+**Fix.** The names are noise, which cannot be packed below 2,250 bytes. The demands, limits and load are unchanged, and an independent review read the change.
+With the planted bug `plain-leader-ignores-lag` the case failed in 3 of 4 runs on overloaded cores. In the fourth the leader changed all the same, and we did not trace why.
