@@ -8,7 +8,7 @@ another acceptor's disk stalls for 5 s. CONTROL=1 stalls nothing.
 import signal
 import time
 
-from harness.case import CONTROL, exceeds, main, need
+from harness.case import CONTROL, exceeds, main, need, say, wait_for
 from harness.cluster import A_HOST_FOR_EACH_NODE, Hosts
 from harness.disks import hung_disks, own_disk
 from harness.load import bench
@@ -40,11 +40,15 @@ def scenario():
             need(peak_mib(cluster.running[name].pid), f"{name} died") for name in ("proxy-0", "acceptor-0-1")
         ]
         written = lambda: sum(node["counts"]["writes_admitted"] for node in cluster.status()["nodes"])
+
+        def rate_if_high():
+            first = written()
+            time.sleep(2)
+            say(rate := (written() - first) // 2, "writes a second")
+            return rate > 30_000 and rate
+
         time.sleep(4)
-        first = written()
-        time.sleep(2)
-        rate, before = (written() - first) // 2, peaks()
-        need(rate > 30_000, f"the machine carries only {rate} writes a second")
+        rate, before = wait_for(10, rate_if_high, "the machine does not carry 30,000 writes a second"), peaks()
         zone = [] if CONTROL else [f"replica-{shard}-0" for shard in range(4)] + ["acceptor-0-0"]
         cluster.send_signal(signal.SIGSTOP, *zone)
         time.sleep(4)
