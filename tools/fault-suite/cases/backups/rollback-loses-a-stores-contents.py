@@ -42,10 +42,10 @@ def scenario():
         cluster.run("settings", "set", "auto-split", "stress")
         cluster.spawn("archive", "run", "--to", "s3://vault/prod")
         store = store_on(cluster)
-        store.lease_s = 2
         for path in PATHS:
             store.files.mkdir(path.rpartition("/")[0], parents=True)
             store.write(path, path.encode())
+        store.lease_s = 2  # From here on a write may fail, as it does if so short a lease lapses.
         yesterday = files_in(cluster.run("export", "/acme", "--ids"))
         catch_up(cluster)
         moment = datetime.now(UTC).isoformat()
