@@ -174,7 +174,7 @@ Nine runs then moved nothing. That is weak proof, since those imports took 5 to 
 ## A reading of every case
 
 CI had refused three of six submissions, each for one fault case. The last was [a trigger that compression had made harmless](bugs/plain-leader-keeps-a-bad-link.md#compression-made-the-large-write-small).
-So we read all the cases for other ways to fail by chance. An independent review read each change, and found the cases as strict as before. Only the last kind below was seen to fail.
+So we read all the cases for other ways to fail by chance. An independent review read each change, and found the cases as strict as before. Of the kinds below, only the last three were seen to fail.
 
 | Kind | Cases | Change |
 | --- | --: | --- |
@@ -183,12 +183,15 @@ So we read all the cases for other ways to fail by chance. An independent review
 | It looked once, for a client at its sidecar, a line in a log, a full log, or two calm seconds | 6 | It waits |
 | It bounds a wait by a second or less, on a disk that all the cases share | 4 | Its cluster is in memory |
 | Its load had a fixed time to get ready: 2 to 3 s, or 35 s for 8,000 sessions | All that use `Load` | A load that starts late has met no fault, so that counts as a miss |
+| It looked once for 30,000 writes a second. On its own cores of a busy machine `stalls-pass-the-memory-bound` has only 31,000 to 40,000, and on a quiet one 46,000 | 1 | It waits up to 10 s for that rate. A slower machine will still fail it |
+| It made its first files under a lease of 2 s, which lapsed once in `rollback-loses-a-stores-contents` | 1 | Only the writers that may fail have so short a lease |
 
 **The disk does stall.** A probe that synced a page ten times a second saw 1.33, 0.72 and 0.38 s in an hour of tests and builds. The four cases in memory no longer see waits for a disk, which their bugs do not need.
 `mkdir-parents-locks-the-volume` and `lists-of-expired-trash` still fail on 0.2.0. `refused-deletes-stall-a-lane` cannot set itself up there, and the fourth was not tried on a build with its bug.
 The cases of bad links stay on the disk, since quicker syncs would make their batches smaller and the fault milder.
 
-**Overload was a poor way to find chance.** We ran two to four runners on the same twelve cores. The light cases did not fail once. Cases that are meant to have cores of their own failed for lack of them:
+**Overload was a poor way to find chance.** We ran two to four runners on the same twelve cores. The light cases did not fail in about 1,900 runs. With a whole build on those cores too, three did: that lease, one of 3 s in `unrelated-delete-hides-a-broken-lease DEEP=1`, and the set-up of `waiting-txn-starves`.
+The last two are unchanged, and passed 4 runs each with less load. Cases that are meant to have cores of their own failed for lack of them:
 `stalls-pass-the-memory-bound`, `frozen-member-fills-its-process` and `one-dead-write-stalls-the-session` did not reach their loads, and `sick-proxy-keeps-its-work` twice passed its bound, with medians of 155 and 243 ms for the usual 3.
 Overload also hides a race that is lost on a quick machine, as the plain leader's was.
 
@@ -196,12 +199,15 @@ These margins were looked at and left:
 
 | Case | Measured | Bound | What we know |
 | --- | --- | --- | --- |
-| `random-mix-passes-the-memory-bound` | 350 to 403 MiB in 8 runs | 428 | One seed gave both 371 and 403. In the traced runs the peak came while large files were overwritten with smaller data, which leaves holes in the allocator's pages. The 403 was not traced |
+| `random-mix-passes-the-memory-bound` | 350 to 403 MiB in over 8 runs | 428 | One seed gave both 371 and 403. In the traced runs the peak came while large files were overwritten with smaller data, which leaves holes in the allocator's pages. The 403 was not traced |
 | `deaf-sidecars-overrun-a-replica` | 153 to 175 MiB in 6 runs | 192 | Not traced |
 | `gateway-exits-late` | 11.02 to 11.06 s | 11.5 | Two timers, with no disk in the way |
 | `former-sidecars-fill-the-membership` | 239 and 253 s | 600 | Each round of 6,000 sidecars takes 14 s, and later ones are no slower. The one timeout came at a load of over 100 |
 | `health-misses-the-rule-of-two-zones` | A grid shrank in 10.8 to 13.0 s in 60 runs, and once in 29.45 s under the worst overload | 30 | A repair that fails is tried again after 10 s, and then after 20. That run's log was not kept |
+| `dear-packets-stop-writes`, an open bug | 41 to 58% answered in 6 runs, and 86% in one | Under 95 | It showed at every first attempt, and has three |
 | `promised-times-are-missed`, an open bug | 2.8 to 7.5 s in 13 runs | Over 2 | It showed at every first attempt |
+
+Most changed cases then ran 20 times. The long `log-takes-a-large-snapshots-room`, `shared-disk-deadlock`, `old-changes-overrun-a-restart` and `lists-of-expired-trash` ran only one to three times each.
 
 Other cases still fill logs and links with one repeated letter, which now takes a quarter of the room. They pass, but `long-log-uses-up-an-acceptors-files` may no longer write enough segments to show its bug. That was not tried.
 
