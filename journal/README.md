@@ -23,6 +23,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Three large servers](servers.md): several members in one process, the beat, pinning, and what slow requests wait for
 - [Holding a rate for ten minutes](holding-the-rate.md): the shared disk, slower checkpoints, each pause turned off, and a dead server
 - [Commits that find nothing in the cache](cold-commits.md), and why a rename still takes two trips
+- [Prefetching in step](prefetching-in-step.md), and the four aims for the lanes against 0.3.0, each with its verdict
 - [Fewer bytes in the log](fewer-bytes-in-the-log.md): what a write logs, and compressing each slot
 - The figures after [the first speed work](figures-after-the-first-speed-work.md), and after [the second](figures-after-the-second-speed-work.md)
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures

@@ -59,3 +59,5 @@ others, so that the next miss takes their place. We could not count misses on th
 
 A rename between partitions takes as many instructions as before, so its aim is still missed, and so is the least that counts. Transactions are now about a third of the writes' time, where they were two fifths.
 The floor is two writes in the store and two lookups, which is about a tenth. What lies between is spread over the lock queue, three parsings, the layout and the reservations, with no part above 3% of the writes.
+
+[Prefetching in step](prefetching-in-step.md) goes on from here.
