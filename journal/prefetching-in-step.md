@@ -69,14 +69,14 @@ No workload is dearer than at `db916e27`. These have a million files and a quart
 
 ## Why the aims are missed, and what is left
 
-- **A plain write** has no function above 7% of its time. Prefetching and its waits are about a sixth, sessions and stored results about as much, and the rest is spread over the store. The aim would need 43% less.
+- **A plain write** has no function with over about 7% of its time. Prefetching and its waits are about a sixth, sessions and stored results about as much, and the rest is spread over the store. The aim would need 43% less.
   The store's limit was [estimated](waiting-for-memory.md#the-limit) at a third of what it takes, so there is room. But spliced records, one climb and branches in one allocation are each a few percent, and were not built.
   The one large idea is a page that a write need not read whole, with a checksum for each part. Slotted leaves took 119 bytes a file against 84 in the study, and nobody has found a layout that takes no more.
-- **A crossing rename** is still about ten plain writes, and the aim is under five. Two writes in the store and two lookups are a quarter of its instructions. The rest is the lock queue, the votes and the reservations,
+- **A crossing rename** is still about ten plain writes, and the aim is under five. Two writes in the store and two lookups are a sixth of its instructions. The rest is the lock queue, the votes and the reservations,
   which [one trip through the log](cold-commits.md#one-trip-thought-through-again-and-not-built) would keep. A state machine that kept what it learnt from the locks until the commit would save up to a fifth, by our estimate.
 - **A `stat`** is 2,800 instructions in the lane, of which about 1,000 are the steps of prefetching and of confirming its path. A cache of confirmed paths would remove much of that. It needs to know of every rename of a directory,
   and would skip the checks that catch a flipped bit in a link.
-- **The mix** is five sixths writes, so it follows the first two.
+- **The mix** is seven eighths writes, so it follows the first two.
 - **A compound write over several partitions** is judged by each participant at the tally and again at the commit. That is why `store` gained least. Keeping the plan between the two would save about a tenth of its writes' instructions.
 
 None of these, nor all together by our estimates, reaches 0.35. The build for x86-64-v3 with a profile [took 0.81 of the instructions](lane-cost.md#flags-of-the-build), and comes on top.
