@@ -31,7 +31,7 @@ planner() {
   local each
   for each in ../scripts/cliffs/{full-quota:400000,queue:300000,crowded:500000} {rename-heavy:400000,long-pages:1000000}; do
     LAYOUT=$production BENCH="--files $(scaled 1000000)" TRIAL=2 SETTLE=12 GUESS=$(scaled "${each#*:}") \
-      scripts/spread-or-whole.sh "${each%:*}" | sed "s,^\.\./scripts/,,"
+      scripts/spread-or-whole.sh "${each%:*}" | sed -u "s,^\.\./scripts/,,"
   done
 }
 
