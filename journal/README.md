@@ -83,7 +83,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The event loop](event-loop.md), [the client](client.md) and [TLS](tls.md)
 - [What a node's key, a local process and a tenant may do](confining-keys.md)
 - [Introducing a sidecar's clients](introducing-a-sidecars-clients.md), so that its key does only what they may
-- [A batcher on each frontend's host](sidecars.md), [why clients left it and stayed away](staying-with-a-sidecar.md), [what a small request costs](small-requests.md), and [the memory that it shares with its clients](mailboxes.md)
+- [A batcher on each frontend's host](sidecars.md), [why clients left it and stayed away](staying-with-a-sidecar.md), [what a small request costs](small-requests.md), [the memory that it shares with its clients](mailboxes.md), and [what happens when it is behind](a-sidecar-that-is-behind.md)
 - [Charging tenants at the edge](charging-tenants.md): one account for each, and backpressure
 - [Telling a heavy tenant from a flood](heavy-or-flooding.md): by its backlog, and not by its rate
 - [What a quiet tenant waits for](what-a-quiet-tenant-waits-for.md): huge pages, unread answers and a flood's first burst

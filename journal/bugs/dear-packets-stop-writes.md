@@ -22,6 +22,17 @@ So writes did not stop, but the older program's did not either. The last row sho
 | 1 ms | 2,772 | 4,035 |
 | 2 ms | 0, while reads went on, as on the real machines | 294, and reads failed too |
 
-So the fix helps on real processes, but only moves the point of collapse. We did not trace which messages fill the nodes at 2 ms.
+So the fix helps on real processes, but only moves the point of collapse.
+
+**What fills the nodes at 2 ms** is the number of their links, and not the load. In one run of 0.4.0, which answered 86% in a mean of 3.2 s, we read their counters from second 5 to 13. Another answered 53%.
+
+| Each of the three | Reads and writes of sockets a second, of 500 at most | Its work, a second |
+| --- | --- | --- |
+| Proxy leaders | 390 to 440 | 2 or 3 slots, in 6 to 11 rounds |
+| Acceptors | 370 to 420 | 9 votes |
+
+Each has about 70 peers, so one round that reads and answers half of them takes 140 ms. Announcing 9 votes to 18 replicas is 160 of an acceptor's packets. We take most of the rest for pings and watermarks, since the counters do not tell kinds apart.
+A write needs several such rounds, a batch took 3 to 5 s, and windows that allow for 300 ms of stalls refuse part of the load. Pings are already as rare as finding a failure allows.
+Only fewer links would help, as with a tier of batchers between the sidecars and the log, and that would cost every sound cluster a hop. So this stays open.
 
 **Test.** The fault case of this name is the last row, and is expected to fail. It did in 18 of 21 runs on overloaded cores.
