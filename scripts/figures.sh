@@ -234,7 +234,7 @@ many_nodes() {
   local began=$SECONDS before processes
   start_cluster --shards "$1" --replicas 3 --lanes 1 --sidecars $((3 * $1 - 24)) --unbatchers 0 --leaders 3 --proxies 16 --grid 3x2
   echo "started in $((SECONDS - began)) s"
-  processes=$(ask '.nodes[] | "/proc/\(.pid)"')
+  processes=$(pgrep -P "${started[0]}" | sed 's|^|/proc/|')
   ticks() { awk '{ sum += $14 + $15 } END { print sum }' $(printf '%s/stat ' $processes); }
   sleep 3
   before=$(ticks)
