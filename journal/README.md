@@ -22,6 +22,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
 - [Three large servers](servers.md): several members in one process, the beat, pinning, and what slow requests wait for
 - [Holding a rate for ten minutes](holding-the-rate.md): the shared disk, slower checkpoints, each pause turned off, and a dead server
+- [Stalls in long runs, the batcher's cost, and the verdict on three servers](stalls-and-the-batcher.md)
 - [Commits that find nothing in the cache](cold-commits.md), and why a rename still takes two trips
 - [Prefetching in step](prefetching-in-step.md), and the four aims for the lanes against 0.3.0, each with its verdict
 - [Fewer bytes in the log](fewer-bytes-in-the-log.md): what a write logs, and compressing each slot

@@ -17,7 +17,7 @@ The host withheld at most 0.4% of the CPU. No answer was wrong. Nobody read the 
 | The log alone | 4.3 to 4.7 | 4.2 to 4.8 | |
 | The mix over 1,000 volumes | 8.6 to 9.2 | 8.3 to 8.7 | |
 
-- **The mix lost a step.** At 2.64 million its p99 was 31 to 189 ms, and the busiest thread was a batcher's, at 81 to 86%. In the old build that ran at 76 to 78%, at the same rate or a higher one. We have not traced it. At 2.4 million the new build's p99 was 11 to 17 ms.
+- **The mix lost a step.** At 2.64 million its p99 was 31 to 189 ms, and the busiest thread was a batcher's, at 81 to 86%. In the old build that ran at 76 to 78%, at the same rate or a higher one. It was [traced later](stalls-and-the-batcher.md#the-mix-over-1000-volumes). At 2.4 million the new build's p99 was 11 to 17 ms.
 - **A fresh volume** at a million a second now has a writes' p99 of 11 to 14 ms, and moves nothing. The old build had 74 to 98 ms, and moved 600 MB.
 - **The frontends' gain includes the load generator's,** since it uses the client library. Its own part is about 5%.
 - `db916e27` did not run in its best known layout, so the ratios include what the settings gain.

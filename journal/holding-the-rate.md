@@ -110,7 +110,7 @@ Nothing was refused, and the replicas agreed. **The new build held twice the rat
 
 What stands in the way:
 
-- **Stalls of 100 to 260 ms,** in 8 of the 20 half-minutes, with the disk and the host calm. One made 1.8 million miss for 8 s at a median of 8 ms. They were not traced, and come first.
+- **Stalls of 100 to 260 ms,** in 8 of the 20 half-minutes, with the disk and the host calm. One made 1.8 million miss for 8 s at a median of 8 ms. They were [traced later](stalls-and-the-batcher.md#the-stalls).
 - **The lanes.** Each of three replicas runs every write. They were half busy at 1.5 million, and the tail gives out at about 70%.
 - **The thread of the leader, proxy and acceptor** was 63% busy, and 76% at 2.1 million.
 
