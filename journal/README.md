@@ -23,6 +23,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Three large servers](servers.md): several members in one process, the beat, pinning, and what slow requests wait for
 - [Holding a rate for ten minutes](holding-the-rate.md): the shared disk, slower checkpoints, each pause turned off, and a dead server
 - [Commits that find nothing in the cache](cold-commits.md), and why a rename still takes two trips
+- [Prefetching in step](prefetching-in-step.md), and the four aims for the lanes against 0.3.0, each with its verdict
 - [Fewer bytes in the log](fewer-bytes-in-the-log.md): what a write logs, and compressing each slot
 - The figures after [the first speed work](figures-after-the-first-speed-work.md), and after [the second](figures-after-the-second-speed-work.md)
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures
@@ -83,7 +84,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The event loop](event-loop.md), [the client](client.md) and [TLS](tls.md)
 - [What a node's key, a local process and a tenant may do](confining-keys.md)
 - [Introducing a sidecar's clients](introducing-a-sidecars-clients.md), so that its key does only what they may
-- [A batcher on each frontend's host](sidecars.md), [why clients left it and stayed away](staying-with-a-sidecar.md), [what a small request costs](small-requests.md), and [the memory that it shares with its clients](mailboxes.md)
+- [A batcher on each frontend's host](sidecars.md), [why clients left it and stayed away](staying-with-a-sidecar.md), [what a small request costs](small-requests.md), [the memory that it shares with its clients](mailboxes.md), and [what happens when it is behind](a-sidecar-that-is-behind.md)
 - [Charging tenants at the edge](charging-tenants.md): one account for each, and backpressure
 - [Telling a heavy tenant from a flood](heavy-or-flooding.md): by its backlog, and not by its rate
 - [What a quiet tenant waits for](what-a-quiet-tenant-waits-for.md): huge pages, unread answers and a flood's first burst
