@@ -52,7 +52,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Coming back sooner](coming-back-sooner.md): loads on all cores, a copy's window, and when a returning replica serves
 - [A zone that returns under load](returning-under-load.md): where a large replica's time goes, busy partitions, and copying votes
 - [Rehearsing three zones between machines](three-zones-rehearsal.md)
-- [Proving it at scale](proving-it-at-scale.md), [where the time goes at full size](where-the-time-goes.md), [the window on real machines](window-on-real-machines.md), [layouts of 36 servers](layouts-of-36-servers.md), and [the whole target](the-whole-target.md)
+- [Proving it at scale](proving-it-at-scale.md), [where the time goes at full size](where-the-time-goes.md), [the window on real machines](window-on-real-machines.md), [layouts of 36 servers](layouts-of-36-servers.md), [the whole target](the-whole-target.md), and [its second run](the-whole-target-again.md)
 
 **Execution and storage**
 

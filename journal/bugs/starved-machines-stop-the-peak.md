@@ -50,3 +50,5 @@ It has since run twice on 36 servers, before and after the work on stalling host
 With deposits and compressed slots, [the whole target](../the-whole-target.md) ran for ten minutes with no ballot, and the servers refused 0.018%. What is left is at the frontends: a starved host fills its sidecar's one event loop.
 
 The records of that run show that the loop was not merely full. Once it was 100 ms behind, its clients fell back on their sockets, which kept it behind. [That is mended](../a-sidecar-that-is-behind.md).
+
+[The next run](../the-whole-target-again.md) had that change, more frontends' hosts and calmer ones. It refused 0.010%, in three bursts whose cause is not known.
