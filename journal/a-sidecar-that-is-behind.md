@@ -37,9 +37,30 @@ Both builds ran at once, each with a cluster of its own, on six cores of a machi
 
 One more pair at 20,000 had 5.2 and 4.2, but there the new build's whole cluster got half the CPU of the other, and refused 5%.
 
-QUIET
+## On quiet cores
 
-**The cost** is memory. A client can touch 32 KiB where it could touch 8, and keeps it until it leaves.
+**The aim was twice the rate, and it is missed.** Each build had 16 cores, 1,000 connections and TLS, and its event loop had a core of its own. Each figure is a trial of 3 s. The later build also has a cheaper batcher. No answer was wrong.
+
+| | `0f92fe7e` | With this change |
+| --- | --- | --- |
+| Answered a second, of 600,000 | 400,000, 377,000, 367,000 | 476,000, 456,000, 417,000 |
+| Refused, of 390,000 in 3 s, with three busy loops on that core | 19,000, 26,000, 13,000 | 4,000, 15,000, 13,000 |
+| The same, of 600,000 | 64,000, 42,000, 48,000 | 11,000, 21,000, 8,000 |
+
+So a full sidecar carries 1.2 times as much, and a starved one refuses less. We did not find out why both refuse some at 130,000 a second, with a median of 15 ms.
+
+**The figure for frontends did not gain, and may have lost.** On 32 cores, with three servers and eight sidecars, alternating searches with trials of 3 s held these millions a second.
+The candidate also had other changes to the batcher, the heap and the lanes. In its third run the host withheld 109 s of CPU, and about 3 s in each of the others.
+
+| | `0f92fe7e` | The candidate |
+| --- | --- | --- |
+| Frontends | 0.83, 1.05, 1.05 | 0.89, 0.89, 0.50 |
+| Production settings | 1.98, 1.98, 1.80 | 1.80, 1.80, 1.80 |
+| The mix over 1,000 volumes | 1.69, 2.40, 2.64 | 2.40, 2.64, 1.80 |
+
+No sidecar is behind in a trial that holds, so this change had nothing to gain there. Its larger mappings need more lines of the page tables, which could cost a little. That was not measured apart.
+
+**The known cost** is memory. A client can touch 32 KiB where it could touch 8, and keeps it until it leaves.
 
 ## What did not help
 

@@ -157,3 +157,51 @@ A draining proxy has a number of its own, which 0.3.0 reads as cut off. Clients 
 - **The drill's aims for the p99 are not shown.** It ran once more, before the rule for standing queues, while compilers filled the machine and its own cores. Even mild weather then had a p99 of 58/66 ms, where the study had 26/19.
   Beside a severe replica it was 77/176, beside four severe hosts 119/134, and beside a severe leader 244/220 with one ballot. Two storms refused 0.2% and nothing, with 2 ballots and 1. That needs repeating on quiet cores.
 - Not measured: the drill's recovery from an overload, the layout of large servers, and a flooding tenant in a storm. The drill's `--delay-ms` ran only once, on an overloaded machine.
+
+## The verdict at 0.4.0
+
+The drill then ran on quiet cores, as five copies at once with six cores each, at 120,000 a second and with a million files. Each figure is one run.
+
+| Beside | Writes' p99, over that in mild weather | Reads' |
+| --- | --- | --- |
+| A severe sidecar | 1.00, 0.97 | 1.01, 0.97 |
+| A severe proxy leader | 1.05, 1.04 | 0.99, 0.98 |
+| A severe acceptor | 1.12, 0.94 | 1.17, 1.14 |
+| A severe replica | 1.08, 0.98 | 0.98, 1.07 |
+| All four at once | 1.17, 1.23 | 1.14, 1.12 |
+
+Mild weather had a p99 of 27 to 29 ms for writes and 20 for reads, and nothing was refused in any of these.
+
+| 400,000 a second for 10 s | `db916e27` | 0.4.0 |
+| --- | --- | --- |
+| Service was last lost, in seconds after the excess | 2.8, 2.2 | 0.5, 0.6, 1.4 |
+| Refused, % of the usual load's 22 s | 7, 16 | 14, 15, 13 |
+
+**So the 2.3 s was no regression.** We had compared one run on busy cores with the study's one run of 0.3 s, and had not run the older build beside it. Side by side, that build is the slower, and its 0.3 s did not repeat.
+The measure also includes up to 0.5 s in which the extra generators still send their backlog. In both builds some requests took 2 to 5 s while the overload lasted.
+
+| Point | Verdict |
+| --- | --- |
+| 1 to 4: the zone, the window, the leader's votes and the handover | Done, but for following the `Q`-th best replica, which lost |
+| 5: a shard that lags | [Done](a-lagging-shard.md) |
+| 6: one judge of peers | **Not done.** A pool has one record and one enum for each peer. `marks`, `congestion`, `batcher/home`, `fan_out/deliveries` and the heartbeats still judge by themselves, and the named timeouts rose from 131 to 140 |
+
+Each of those five measures something else: a link's bulk, all links together, an unused shard, a subscriber, and a process. Merging them changes elections and admission for no gain that a user would see, so we did not begin it just before a release.
+
+| Aim | Verdict |
+| --- | --- |
+| Nothing refused in the storm | Met in the last drill, and in 24 simulated seeds |
+| At most 1 ballot in 10 s of storm | Met there, with 1, and 0.46 on average |
+| 1.2 times the p99 beside any severe host but the leader's | Met, with at most 1.17 |
+| Under 1 s of harm from a severe leader or zone | Met in the drill, with 0.3 and 0.5 s. Missed in 4 simulated seeds of 18 |
+| Recovery from twice the highest rate in under 1 s | Met in two runs of three. The rate was twice what the study found for `db916e27`, and was not searched again |
+| The same on large servers, with several active proxies, and beside a flood | Not measured. The drill has no such layouts |
+
+| Bug | Verdict |
+| --- | --- |
+| `slow-leader-shrinks-the-window` | Closed |
+| `starved-machines-stop-the-peak` | What was left was [at the frontends](a-sidecar-that-is-behind.md). [Another run at full size](the-whole-target-again.md) judges that |
+| `dear-packets-stop-writes` | Open. [The number of links](bugs/dear-packets-stop-writes.md) fills such nodes, at 9 slots a second |
+| `catching-up-delays-recovery` | Open. A replica [must run what it missed](bugs/catching-up-delays-recovery.md), and gains on the log only with the time that is left |
+| `many-batchers-overdraw-a-window` | Open. Only [asking before every first request](bugs/many-batchers-overdraw-a-window.md) would prevent it, which costs a quiet cluster a round trip |
+| `flow-promise-is-not-kept` | Open, in 10 seeds of 200. [Six are transactions](bugs/flow-promise-is-not-kept.md#at-040) whose votes no window counts, one is a slow recovery at the batchers, and three are not traced |
