@@ -22,7 +22,9 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Where the payload, the slot and the watermark go](trade-offs.md): each built both ways
 - [Three large servers](servers.md): several members in one process, the beat, pinning, and what slow requests wait for
 - [Holding a rate for ten minutes](holding-the-rate.md): the shared disk, slower checkpoints, each pause turned off, and a dead server
+- [Stalls in long runs, the batcher's cost, and the verdict on three servers](stalls-and-the-batcher.md)
 - [Commits that find nothing in the cache](cold-commits.md), and why a rename still takes two trips
+- [Prefetching in step](prefetching-in-step.md), and the four aims for the lanes against 0.3.0, each with its verdict
 - [Fewer bytes in the log](fewer-bytes-in-the-log.md): what a write logs, and compressing each slot
 - The figures after [the first speed work](figures-after-the-first-speed-work.md), and after [the second](figures-after-the-second-speed-work.md)
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures
@@ -51,7 +53,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Coming back sooner](coming-back-sooner.md): loads on all cores, a copy's window, and when a returning replica serves
 - [A zone that returns under load](returning-under-load.md): where a large replica's time goes, busy partitions, and copying votes
 - [Rehearsing three zones between machines](three-zones-rehearsal.md)
-- [Proving it at scale](proving-it-at-scale.md), [where the time goes at full size](where-the-time-goes.md), [the window on real machines](window-on-real-machines.md), [layouts of 36 servers](layouts-of-36-servers.md), and [the whole target](the-whole-target.md)
+- [Proving it at scale](proving-it-at-scale.md), [where the time goes at full size](where-the-time-goes.md), [the window on real machines](window-on-real-machines.md), [layouts of 36 servers](layouts-of-36-servers.md), [the whole target](the-whole-target.md), and [its second run](the-whole-target-again.md)
 
 **Execution and storage**
 
@@ -83,7 +85,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The event loop](event-loop.md), [the client](client.md) and [TLS](tls.md)
 - [What a node's key, a local process and a tenant may do](confining-keys.md)
 - [Introducing a sidecar's clients](introducing-a-sidecars-clients.md), so that its key does only what they may
-- [A batcher on each frontend's host](sidecars.md), [why clients left it and stayed away](staying-with-a-sidecar.md), [what a small request costs](small-requests.md), and [the memory that it shares with its clients](mailboxes.md)
+- [A batcher on each frontend's host](sidecars.md), [why clients left it and stayed away](staying-with-a-sidecar.md), [what a small request costs](small-requests.md), [the memory that it shares with its clients](mailboxes.md), and [what happens when it is behind](a-sidecar-that-is-behind.md)
 - [Charging tenants at the edge](charging-tenants.md): one account for each, and backpressure
 - [Telling a heavy tenant from a flood](heavy-or-flooding.md): by its backlog, and not by its rate
 - [What a quiet tenant waits for](what-a-quiet-tenant-waits-for.md): huge pages, unread answers and a flood's first burst
