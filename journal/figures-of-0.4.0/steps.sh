@@ -70,3 +70,5 @@ first_frontends() {
   step frontends-FIRST "$FIRST" 60 METRICS=1 TRIAL=3 BENCH='--files 4000000 --threads 11' \
     LAYOUT='--shards 2 --replicas 3 --lanes 2 --batchers 10 --unbatchers 0 --tls' $f number frontends 300000
 }
+idle() { step "idle-$1" "${!1}" 40 $f idle; }
+kv_in_memory() { step kv-in-memory "$NEW" 40 TMPDIR=/dev/shm TRIAL=3 $f number kv 5500000; }
