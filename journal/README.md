@@ -163,6 +163,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The outside check of format 6](outside-check-of-format-6.md), and [a second one](second-outside-check-of-format-6.md)
 - [The outside check of servers, scans and the archive](outside-check-of-servers.md)
 - [The outside check of mailboxes, packed slots and deposits](outside-check-of-bulk.md)
+- [The outside check of release 0.4.0](outside-check-of-0.4.0.md): buckets, times, and a load that is measured against the highest rate
 - [Checking `health` and the healer against the simulator](checking-health-and-spares.md)
 - [Checks without counted versions](checks-without-counted-versions.md): what each still catches
 - [A second reading of the tests that were changed](changed-tests.md)
