@@ -148,7 +148,18 @@ CPU therefore cannot explain 17%, which supports the guess that the disk did it.
 ### Measured again
 
 `scripts/archive-figures.sh cost` now lets the archive catch up and rests before *both* sides, and pauses the archiver for a trial without it. It prints every trial, with the archiver's and the store's cores apart.
-It has been rehearsed on 300,000 files. **Whether the 17% are won back at full size has not been measured yet.**
+It ran once at `b5957c5a`, with 100 million files on 32 cores and `PAIRS=3`. The first bases took 21 s and 5,306 MiB, the archiver needed 117 MiB, and nothing was refused at the lower rate.
+
+| | Without the archiver | With it |
+| --- | --- | --- |
+| At 1,305,000 a second: writes' p99, ms | 21.4, 31.3, 11.0 | 12.3, 12.7, 12.7 |
+| Reads' p99, ms | 11.1, 15.2, 7.7 | 8.1, 8.8, 9.0 |
+| The cluster's cores | 16.75, 15.97, 16.16 | 16.25, 16.19, 16.23 |
+| The archiver's and the store's | | 0.15, and 0.20 to 0.23 |
+| Offered 3,915,000: thousands answered a second | 2,837, 2,958, 3,244 | 2,955, 2,603, 3,028 |
+| The archiver's and the store's cores | | 0.34 to 0.36, and 0.42 to 0.47 |
+
+**In overload the medians are equal, and the means differ by 5%,** where the loss had been 17%. The trials of one side differ by more than that, so they cannot show a cost of a few percent, or rule it out.
 
 ## Each naive rule as a planted bug
 

@@ -130,8 +130,38 @@ The source cannot tell the copier to wait without a new message, so that was not
 The rule for when a checkpoint is due assumes about one, which is what a small state takes on a quiet machine. By our estimate, those checkpoints came only because the disks were small, and larger disks would have made the journals three times as long.
 Checkpoints by the lanes' measured time would bound that. We left it, since they cost a quarter of a core and 100 MB/s each while they run, and the tail at the peak is the first aim.
 
+## At 100 million files
+
+`scripts/coming-back.sh` ran **once** for each program, on 32 cores of an AMD EPYC with one disk and TLS. One shard had three replicas of four lanes, under 600,000 operations a second. We did not measure its highest rate, so that is only a guess at 60% of it.
+Each node returned on eight of the cores, and the page cache was not dropped. No answer was wrong. The last four rows have smaller volumes: 5 million files for the peak and the spreading, and 1 million for the planner.
+
+| | `db916e27` | `b5957c5a` | Aim | Verdict |
+| --- | --- | --- | --- | --- |
+| A zone is down for 14 s: service lost, s | 0.027 | Under 0.001 | 0.5 | Met, but the old program met it too. The 3.3 s came from six shared cores |
+| Its replica reads 4.7 GB of snapshots, s | 5.9 | 1.6 | | |
+| It has replayed its journal after, s | 26.4 | 16.9 | | |
+| Millions of files a second over both | 3.8 | 5.9 | 20 | **Missed.** Nine tenths of it is the journal |
+| The cluster is healthy after, s | 37.1 | 22.9 | | |
+| A rebuild copies and loads, MB/s | 155 | 345 | 500, and at least 300 | The least is met, and 500 is **missed** |
+| The cluster is healthy after, s | 65.2 | 43.1 | | The load ended after 35 s |
+| Service lost meanwhile, s | 0.025 | 0.003 | | |
+| `gridlog verify` under the load, s | 8.9 | 3.8 | It finishes | Met |
+| Writes' p99 in those 12 s, ms | 17 | **135** | | Worse. It lost 0.4 s of service |
+| 1.5 million a second at once: the last refusal, s | Still refusing at 20 | 13.2 | 5 | **Missed** |
+| Millions refused | 12.0 | 8.2 | | |
+| Writes' p99 in the first 12 s at 600,000, ms | 74, for 220 MB moved | **249**, for 105 MB | 20 | **Missed** |
+| The rate that holds, planner on over paused | Not run | 1.00 under a full quota, and 0.94 for a queue | 0.9 | Met for the two cliffs, which it left whole |
+
+- **The audit on all the cores** is the likely cause of that p99 under `verify`, since here three replicas share them. It was not traced. A lower priority for its threads is the thing to try.
+- **The 249 ms** came in the run that waited longest for its host: 10.5 s of CPU in 44 s, against 0.9 for the old program. So it shows no regression by itself, and no gain either.
+  A volume that its import has cut moves nothing: the 100 million files had a p99 of 12 ms in their first 10 s, against 39.
+- **The restart** can meet its aim only with a journal of a fifth of the length, and so five times the checkpoints, or by replaying while it serves. We judged the first too dear.
+- **The peak** needs [cuts that move no bytes through the log](bugs/sudden-peak-is-refused.md).
+- **Time ran out in the planner's part.** `scripts/cliffs/crowded.toml` held 550,000 a second whole, and has no figure with the planner on. Nor have `rename-heavy` and `long-pages`, which [earlier had 0.81 to 0.94, and 0.70](spread-or-whole.md). So that aim is not shown for every workload.
+
 ## Not done
 
+- Writes under a full quota, on a directory that is too large for one partition, are still transactions.
 - `large-shard-restarts-slowly` stays open, since [no design keeps 2 s for every size](bugs/large-shard-restarts-slowly.md).
 - `urgent-checkpoint-restarts-a-copy` stays open. A quicker copy makes it rarer. A source that has no room on its disk or in its memory for the version that is being copied must still drop it, or stop trimming the log.
 - Votes, catching up, migration and backups still each have their own downloader.
