@@ -152,7 +152,7 @@ Each node returned on eight of the cores, and the page cache was not dropped. No
 | Writes' p99 in the first 12 s at 600,000, ms | 74, for 220 MB moved | **249**, for 105 MB | 20 | **Missed** |
 | The rate that holds, planner on over paused | Not run | 1.00 under a full quota, and 0.94 for a queue | 0.9 | Met for the two cliffs, which it left whole |
 
-- **The audit on all the cores** is the likely cause of that p99 under `verify`, since here three replicas share them. It was not traced. A lower priority for its threads is the thing to try.
+- **The audit on all the cores** is the likely cause of that p99 under `verify`, since here three replicas share them. It was not traced. Its threads already have a lower priority, so the other suspect is that the lanes copy pages of many cloned partitions at once.
 - **The 249 ms** came in the run that waited longest for its host: 10.5 s of CPU in 44 s, against 0.9 for the old program. So it shows no regression by itself, and no gain either.
   A volume that its import has cut moves nothing: the 100 million files had a p99 of 12 ms in their first 10 s, against 39.
 - **The restart** can meet its aim only with a journal of a fifth of the length, and so five times the checkpoints, or by replaying while it serves. We judged the first too dear.
