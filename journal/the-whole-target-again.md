@@ -84,3 +84,9 @@ The limit on a lagging shard's writes did not keep the other shards writing. One
 **The wider window gained nothing that we can see.** The copy took 89 s for 9.2 GB, where it had taken 60 s for 9.5. We did not find out what limited it. Catching up took 30 s, with no writes beside it.
 
 The machines cost 301 core-hours.
+
+## Is the pacing too slow?
+
+This question was also written before its machines were borrowed. With 15 active proxy leaders and 528 slots a second, each sends a slot every 28 ms, and a batch waits for half of that.
+We chose `messages_per_second = 6000` when the tunnels were full, before slots were compressed. **Does the default of 20,000, or more, now bring the p99 nearer to two floors?**
+One machine cannot say, since the price of quicker pacing is the tunnels' work for each packet. The machines and the files are as before, and the build is the release's.
