@@ -161,7 +161,7 @@ Those runs shared the cores with other tests. The cause is that the replicas pri
 The planner now moves nothing of a volume for load within 5 s after one of its parts has grown by a quarter in a round. A first version spared only that part, and its unit test showed a neighbour moving instead.
 Nine runs then moved nothing. That is weak proof, since those imports took 5 to 8 s and the failing ones 11 to 13. Large pieces grow too slowly for this rule, so an import at full size can still be followed by a move. Pricing imports apart would mend that.
 
-Later, all 79 test programs of the workspace ran one after another on four cores of a busy machine, at `540786e7`, and passed. On two cores the first 63 passed in 70 minutes, and we stopped the rest to free the machine.
+Later, all 79 test programs of the workspace ran one after another on four cores of a busy machine, at `540786e7`, and passed. On two cores the first 63 passed in 70 minutes, and we stopped to free the machine. The other 16 passed on two cores with the release's code.
 The tests in the documentation were not among them.
 
 ## Failures before the release

@@ -90,3 +90,19 @@ The machines cost 301 core-hours.
 This question was also written before its machines were borrowed. With 15 active proxy leaders and 528 slots a second, each sends a slot every 28 ms, and a batch waits for half of that.
 We chose `messages_per_second = 6000` when the tunnels were full, before slots were compressed. **Does the default of 20,000, or more, now bring the p99 nearer to two floors?**
 One machine cannot say, since the price of quicker pacing is the tunnels' work for each packet. The machines and the files are as before, and the build is the release's.
+
+**No, as far as one trial of 50 s on worse hosts can say.** With 20,000 the log took 692 slots a second where it had taken 528, and a batch still waited 44 ms.
+Each node of a large cluster sends less by itself while its messages queue, so the setting is not what limits it here. The busiest thread of the acceptors' machines is their tunnel, and it ran 56 to 78% of the time.
+
+| | 6,000, for ten minutes | 20,000, for 50 s |
+| --- | --- | --- |
+| Withheld from the median log machine and frontend's host, % | 5 and 4 | 15 and 15 |
+| The floor's median and p99, ms | 11, 41 | 32, 83 |
+| A batch waits, on the median host, ms | 44 | 44 |
+| Writes' median and p99, ms | 51, 179 | 59, 570 |
+| Reads' | 19, 178 | 28, 449 |
+| Refused | 0.010% | 0.52%, of which 85% on the four slowest hosts, which lost half of their CPU |
+
+The hosts differ more than the settings, so we gave the machines back without trying more. No answer was wrong, and the 30 replicas agreed. Its histories were not collected. Loading took 319 s.
+This trial is the nearer comparison with [the first run](the-whole-target.md), whose hosts withheld 19% and failed 4.2%.
+The setting's share of the latency can be judged only on a network whose packets are cheap, and we have none. The machines cost 100 core-hours.
