@@ -3,7 +3,8 @@
 An independent review ran [the outside check](outside-check.md) again, against [the same list of promises](../tools/outside-check/promises.md).
 It began with what [the last one](outside-check-of-bulk.md#not-covered) had left out: a bucket, `interface`, `lifecycle`, `outages`, `streams` and `times`, and a load that is shown to be half of the highest rate.
 
-**No run lost a write or gave a wrong answer.** Bounds on time were missed in many, on a machine whose load was 85 to 500 on 32 cores. Every run is below, and none was repeated to make it pass.
+**No run lost a write or gave a wrong answer.** In [the last eight layouts](#the-final-code-with-cores-of-its-own), which had cores of their own, every promise held.
+Bounds on time were missed in many earlier runs, on a machine whose load was 85 to 500 on 32 cores. `times` failed three times on a busy machine, and its failed parts passed on a quiet one. The failed runs are all below.
 
 ## What was added
 
@@ -74,8 +75,48 @@ On `80d022f5`, three runs at a time:
 **The misses of D24** fit the known issue `promised-times-are-missed`. Only the two whose times are given were traced.
 
 **The two clients** had a deadline of 0.3 s, while a plain write took 0.13 to 0.4 s at the median. One renamed a directory between volumes, and the other followed a lease to another volume.
-Each takes several trips through the log, and a repeat seems to begin them afresh. Other such writes got through after up to 251 attempts, and renames with a deadline of 5 s went on meanwhile.
-Both began while the log had format 5. So this looks like a deadline that is shorter than the write, and not like a hang. The two writes were not tried with a longer one.
+Other such writes got through after up to 251 attempts, and renames with a deadline of 5 s went on meanwhile. Both began while the log had format 5.
+The directory was the one that is too large to copy, so it and its ancestors are split first, while the planner's stress setting merges them again.
+
+A trial showed that the deadline was the cause. With syncs of 120 ms and that setting, a plain write took 0.2 s. Each of the two writes then failed 30 times in a row with 0.3 s, and succeeded at once with 10 s:
+
+| With a deadline of 10 s | Following the lease, with an identity | The rename |
+| --- | --- | --- |
+| Release 0.3.0, after the 30 failures | 4.8 s | 3.5 s |
+| This release, after the 30 failures | 3.1 s | 4.5 s |
+| This release, at the first attempt | 3.3 s | 3.6 s |
+
+So nothing hangs, and nothing is new. But each takes as long as about 14 plain writes, and short attempts do not add up. Why following a lease takes so many was not traced.
+
+## The final code, with cores of its own
+
+This is `80d022f5` again, after the gate had ended. Three runs shared the disk, and the machine's load was 10 to 95. **Every promise held in each,** D24 included, and nothing was untried.
+
+| Layout | Cores | Highest | Offered | Answered | Calls | Acknowledged writes | Faults |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bulk-servers` | 10 | 942,000 | 565,000 | 474,000 | 88,501 | 43,413 | 17 |
+| `bulk` | 9 | 687,000 | 412,000 | 314,000 | 102,280 | 46,869 | 15 |
+| `servers`, with its archive in MinIO | 10 | 567,000 | 340,000 | 296,000 | 109,882 | 52,942 | 21, and 3 of MinIO |
+| `upgrade-servers` | 12 | 548,000 | 329,000 | 317,000 | 136,044 | 64,585 | 22 |
+| `upgrade-rolling` | 9 | 302,000 | 181,000 | 157,000 | 122,922 | 57,193 | 45 |
+| `upgrade-sidecars`, with requests found in mailboxes | 10 | 237,000 | 142,000 | 134,000 | 160,474 | 76,586 | 42 |
+| `spread`, with the workload `store`, and 1, 2, 3 or 5 lanes drawn at each start | 9 | 218,000 | 131,000 | 126,000 | 85,261 | 38,543 | 22 |
+| `aimed-tls` | 9 | | 5,000 | 4,900 | 154,948 | 79,194 | 8 |
+| All | | | | | 960,312 | 459,325 | 192 |
+
+**Replicas with different lanes.** Three hosts with TLS and two shards began with 1, 2 and 5 lanes. Under `gridlog bench` each host was killed in turn, and came back with a number drawn anew.
+`verify` agreed before each kill, at the end, and after all three were killed together. A backup then passed `restore --check`. No answer was wrong.
+
+| Workload | Highest | Offered | Refused in 45 s |
+| --- | --- | --- | --- |
+| `publish`, with 10% `txn` and renames between volumes | 250,000 | 150,000 | 0 |
+| The same, with the planner's stress setting | 105,000 | 63,000 | 4,240 |
+| `cross-volume` | 296,000 | 178,000 | 1,264 |
+
+**An upgrade with the default settings.** Three hosts of 0.3.0 with TLS had a million files in one volume, and 0.3.0's `bench` offered 162,000 a second, of a highest 271,000.
+One host went forward, back and forward again, then the others followed, and then `upgrade finish` ran. No answer was wrong, the replicas agreed, and the longest gap was 79 ms.
+**But 90,201 requests were refused, or 0.8%, and 42% were refused or took over 100 ms.** The hosts and the load shared ten cores, half of them with other tests. Neither the cause nor a restart without an upgrade was measured.
+Afterwards, 10 s at the same rate had no refusal.
 
 ## Times
 
@@ -92,3 +133,14 @@ On `0f92fe7e`, with a load of about 250 on the machine, `times` met 125 of 132 e
 | A frozen unbatcher | 300 | 360 to 422 | 328 to 409 |
 
 The check allows 25 ms more for the call, and the longest stall of its own thread. Five of the seven still failed in memory.
+
+On the final code, **alone on the machine,** every bound of D20, D21, D22 and D33 held. A killed leader cost 5 to 6 ms, a frozen one 96 to 119, a killed batcher or unbatcher 4 to 10, and a frozen one 304 to 307.
+
+The rest of `times` then ran on cores that it shared with other work, beside three loads. D5 and D24 held, and five bounds failed: after three kinds of cut link service took up to 2.4, 4.4 and 5.9 s to be normal,
+and with all acceptors down, refusals began after up to 1.75 s. D23 and D27 were therefore run once more, beside one light run on other cores, as the check demands. Both held: at most 1.14 s after a cut, and 1.0 s until refusals.
+
+## Not covered
+
+- The layouts that no table names were not run, but for one run of `grid` that was ended unjudged when a newer build came. Most runs were shorter than the default, so an aimed layout met only some of its faults.
+- A backup without credentials, pruning an archive, and any store but MinIO and the stand-in.
+- Nothing aims at the two mended faults of a full disk, `failed-save-is-called-damage` and `stopped-replica-gets-too-little-room`. Their changes were only read.
