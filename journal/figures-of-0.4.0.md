@@ -74,3 +74,47 @@ The builds alternated, the old one first, at 2,000 requests a second. The host w
 | Writes' median | 9.1, 6.9, 7.8 | 9.0, 8.6, 6.2 |
 | Writes' p99 | 59, 34, 37 | 47, 35, 26 |
 | Reads' p99 | 47, 31, 29 | 35, 28, 23 |
+
+## The second sitting
+
+The program was `c41dc8f1`, whose product is the release's. The builds took turns for three rounds. Each entry is thousands a second, with the writes' p99, the µs an operation and the percentage of CPU that the host withheld.
+
+| Load | Build | Round 1 | Round 2 | Round 3 | Did not hold |
+| --- | --- | --- | --- | --- | --- |
+| Production settings | `db916e27`, published layout | 938 (14.0, 23.2, 0.1) | 703 (19.7, 28.0, 4.3) | 396 (11.6, 44.0, 3.6) | 1000, 750, 422 |
+| | New, three servers | 1980 (15.3, 10.3, 0.0) | 1160 (17.7, 14.3, 3.0) | 1547 (15.5, 12.0, 0.9) | 2178, 1238, 1650 |
+| | Optimized | 2160 (16.2, 9.3, 0.1) | 1800 (17.1, 10.5, 1.1) | 2160 (17.9, 9.4, 0.3) | 2376, 1980, 2376 |
+| Frontends | `db916e27`, published layout | 450 (16.8, 51.1, 0.1) | 394 (16.5, 57.8, 0.4) | 450 (16.0, 50.5, 1.9) | 495, 422, 495 |
+| | New, three servers | 880 (19.9, 24.8, 0.0) | 825 (18.1, 26.8, 0.1) | 770 (16.8, 25.2, 4.3) | 968, 880, 825 |
+| The mix | `331305f` | 1700 (17.7, 13.0, 0.9) | 1870 (18.3, 12.2, 0.2) | 2040 (18.0, 10.8, 0.0) | 1870, 2040, 2244 |
+| | `db916e27` | 2400 (18.9, 9.3, 0.1) | 2250 (12.5, 9.5, 0.0) | 2400 (16.3, 8.7, 0.1) | 2640, 2400, 2640 |
+| | New | 2640 (15.5, 8.3, 0.1) | 2400 (11.3, 8.5, 0.1) | 1950 (13.9, 9.4, 5.5) | 2880, 2640, 2100 |
+| | Optimized | 2880 (11.9, 7.3, 0.1) | 2880 (18.6, 7.6, 0.5) | 3456 (19.3, 6.3, 0.1) | 3168, 3168, 3802 |
+| The log alone | `331305f` | 2772 (13.7, 7.0, 0.7) | 2310 (19.7, 7.8, 4.3) | 2310 (17.1, 8.0, 0.7) | 3024, 2520, 2520 |
+| | `db916e27` | 3234 (14.4, 6.1, 3.0) | 4600 (12.7, 4.7, 0.4) | 5060 (18.4, 4.3, 0.2) | 3450, 5060, 5520 |
+| | New | 5060 (15.4, 4.2, 0.1) | 4600 (15.6, 4.6, 1.7) | 5060 (15.4, 4.3, 0.7) | 5520, 5060, 5520 |
+
+- **With production settings the medians' ratio is 2.2, and that flatters us.** The host disturbed two of the old build's runs. To save time it got 40 s to spread its volume, where it used to get 50 or 70, and in round 2 it had not finished.
+  It refused 43,000 and 142,000 requests in those seconds of rounds 1 and 2. Against its best result here, the 1100 below, the new median is **1.4 times,** and the calm first round 1.8 times.
+- **Frontends gain 1.8 times,** with the change of layout. The search opens a connection for each 130 requests a second, so the README's "30,000 connections" was wrong.
+- **The mix is level with `db916e27`,** and 1.3 times the first version. The log alone is 1.1 and 2.2 times, and the first of those is within the noise.
+- **The optimized build** held 1.4 and 1.2 times the plain build's medians, on workloads that trained it, and the host disturbed it less. At a million a second it took 12.3, 13.7 and 12.7 µs, against 14.5, 15.6 and 14.9.
+
+**Ten minutes,** once, at 85% of the short trials' median: 1.3 million held, with medians of 6.4 and 4.8 and p99s of 12.0 and 7.7. The host withheld 0.1%. Nothing was refused, the longest gap was 21, and no request took over 100.
+So [the stalls](stalls-and-the-batcher.md#the-stalls) did not show, though this rate is lower than the 1.5 million at which they did. The replicas ended at 121 bytes for each loaded file, which includes the names that the mix adds.
+
+These ran only once, with at most 0.4% withheld:
+
+| | `db916e27` | New |
+| --- | --- | --- |
+| `lease-heavy` | 1544 (20.0, 14.0) | 1900 (19.2, 10.5) |
+| `store`, on 4 million files | 525 (19.7, 39.0) | **422** (15.8, 41.8) |
+| Requests refused in its first 10 s, at 400,000 a second | 188,662 | 89,546 |
+| Production settings in the old build's [best known layout](figures-of-0.4.0/by-zone.sh) | 1100 (17.7, 16.7) | |
+| A lone write's and read's medians | 1.87, 0.49 | 1.87, 0.57 |
+| An idle node's mean, % of a core | 1.0 | 1.1 |
+| The log alone, in memory, as a diagnosis | | 6600 (18.6, 3.7) |
+
+**`store` was a fifth slower than in 0.3.0.** Both volumes were still being spread when the search began, so one run does not settle it. The first version held 650 (14.1, 21.8) with production settings, also once.
+
+There was no time for ten minutes of `db916e27`, for the first version's frontends, for the new build with separate roles, or for the optimized build on the other rows. The table of interfaces had three runs, without 0.3.0 beside it.

@@ -104,6 +104,8 @@ The folders were on the disk, and each fault was caused once. `scripts/figures.s
 
 ## The verdict
 
+[The release's figures](figures-of-0.4.0.md#the-second-sitting) came later. Ten minutes at 1.3 million had no stall, an idle node took 1.1% of a core against 1.0%, 1,000 nodes were no worse, and the log alone held 6.6 million in memory.
+
 | | Wanted | Measured | |
 | --- | --- | --- | --- |
 | Production settings | 2 times, and 3.9 million | 1.8 to 2.0 million in short trials, against about 1.1. For ten minutes, 1.5 million against 0.75, with neither limit known | The aim is missed. Twice is shown only for those two long runs |
