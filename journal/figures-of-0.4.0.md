@@ -118,3 +118,14 @@ These ran only once, with at most 0.4% withheld:
 **`store` was a fifth slower than in 0.3.0.** Both volumes were still being spread when the search began, so one run does not settle it. The first version held 650 (14.1, 21.8) with production settings, also once.
 
 There was no time for ten minutes of `db916e27`, for the first version's frontends, for the new build with separate roles, or for the optimized build on the other rows. The table of interfaces had three runs, without 0.3.0 beside it.
+
+## The production figure again
+
+`0fe31030` and `db916e27` then alternated three times on another machine, with the same commands. The old build got 50 s to spread its volume.
+
+| | Millions a second | Seconds that the machine's cores waited for their host |
+| --- | --- | --- |
+| `db916e27`, in its published layout | None within the 112 s that it had, 0.74 and 1.16 | 414, 31, 3 |
+| 0.4.0, on three servers | 1.65, 1.98, 1.98 | 73, 2, 3 |
+
+The old build's second search was ended by that limit too, just after it had printed its result. Only the third pair was calm for both, and its ratio is 1.7. The same runs confirmed [that `store` is slower](bugs/store-workload-is-slower.md).
