@@ -1,9 +1,19 @@
-//! Tells whether a stretch of a shard's journal can change any partition.
+//! Tells whether a stretch of a shard's journal can change any partition, and whether two are the same.
 
 use gridlog_protocol::wire::addressed::Addressed;
 use gridlog_protocol::wire::record::Entry;
 use gridlog_protocol::wire::value::{Batch, Broadcast, Value};
 use gridlog_protocol::{PartitionId, ShardId, codec};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Continues the digest `sum` over more slots. It is the same in every replica of `shard`, so it leaves out the
+/// other shards' records, which a replica may have or not, and memberships, whose addresses may be corrected.
+pub fn digest(sum: u64, shard: ShardId, values: &[Value]) -> u64 {
+    values.iter().fold(sum, |sum, value| {
+        let batches = Vec::from_iter(value.batches().iter().map(|it| it.for_shard(shard)));
+        xxh3_64_with_seed(&codec::encode(&(value.stamp, batches)), sum)
+    })
+}
 
 /// Whether `value` has a record for any of the wanted partitions of `shard`.
 pub fn writes_to(is_wanted: &impl Fn(PartitionId) -> bool, shard: ShardId, value: &Value) -> bool {

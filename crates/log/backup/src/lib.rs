@@ -31,6 +31,7 @@ mod past;
 mod place;
 mod placement;
 mod release_0_1;
+mod repeater;
 mod replay_check;
 mod restore;
 mod salvage;

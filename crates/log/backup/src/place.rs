@@ -249,9 +249,14 @@ impl Place {
         }
     }
 
-    pub(crate) async fn put_part(&self, name: String, bytes: Vec<u8>) -> Result<Part, Error> {
+    pub(crate) async fn put_part(
+        &self,
+        name: String,
+        bytes: impl Into<Bytes>,
+    ) -> Result<Part, Error> {
+        let bytes = bytes.into();
         let part = Part { name, bytes: bytes.len() as u64, checksum: checksum(&bytes) };
-        self.put_as(&part, bytes.into()).await.map(|()| part)
+        self.put_as(&part, bytes).await.map(|()| part)
     }
 
     /// Writes a part whose size and checksum are known already.

@@ -9,6 +9,7 @@ use std::io;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures_util::future::{Either, select};
 use gridlog_log_client::Reader;
 use gridlog_log_client::admin::{self, ReplicaReader};
@@ -18,8 +19,10 @@ use gridlog_protocol::{Epoch, LogId, Membership, NodeId, ShardId, Slot};
 use indicatif::ProgressBar;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::journal::digest;
 use crate::manifest::{FileCopy, JOURNAL, ShardCopy};
 use crate::place::Part;
+use crate::repeater::Repeater;
 use crate::{Error, Place, Source};
 
 /// The size at which a file is split into parts, and so about the most that a copier holds in
@@ -86,6 +89,8 @@ pub(crate) struct Copier<'a, S: Source> {
     listed: Option<Vec<FileInfo>>,
     checkpoints: u32,
     replica: Option<S::Connection>,
+    /// The replica that was called last.
+    called: NodeId,
     /// The replicas to read, in order, if they have been chosen beforehand.
     chosen: Option<Vec<NodeId>>,
     /// Those of them that are to be read although they have diverged.
@@ -95,6 +100,16 @@ pub(crate) struct Copier<'a, S: Source> {
     has_advanced: bool,
     last_progress: Instant,
     answer_wait: AnswerWait,
+    /// For an archive: what repeats its uploads, and where each part of the journal in `copy` came from.
+    archive: Option<(&'a Repeater, Vec<CopiedSlots>)>,
+}
+
+/// Slots of the journal that came from one replica, with their [`digest`].
+pub(crate) struct CopiedSlots {
+    pub replica: NodeId,
+    pub after: Slot,
+    pub through: Slot,
+    pub digest: u64,
 }
 
 /// How long to wait for an answer before trying another replica. A short wait soon gets away from a
@@ -169,13 +184,24 @@ impl<'a, S: Source> Copier<'a, S> {
             listed: None,
             checkpoints: 0,
             replica: None,
+            called: NodeId::default(),
             chosen: None,
             diverged: Vec::new(),
             replicas_tried: 0,
             has_advanced: false,
             last_progress: shared.source.reader().now(),
             answer_wait: AnswerWait::new(shared.patience),
+            archive: None,
         }
+    }
+
+    /// Begins with the replica whose `turn` it is, sends overdue uploads again, and notes what slots it copies.
+    pub fn for_archive(self, turn: usize, uploads: &'a Repeater) -> Self {
+        Copier { replicas_tried: turn, archive: Some((uploads, Vec::new())), ..self }
+    }
+
+    pub fn take_copied_slots(&mut self) -> Vec<CopiedSlots> {
+        self.archive.take().map(|(_, slots)| slots).unwrap_or_default()
     }
 
     /// Reads only these replicas. The caller vouches that they have the shard's partitions.
@@ -252,7 +278,12 @@ impl<'a, S: Source> Copier<'a, S> {
     }
 
     /// Deletes the parts of abandoned checkpoints, and returns the shard's entry for the manifest.
-    pub async fn finish(self) -> ShardCopy {
+    pub async fn finish(mut self) -> ShardCopy {
+        // The replica holds its files while its last answer may be on its way, until it is asked again.
+        if let Some(mut replica) = self.replica.take() {
+            let last = Question::Hold { snapshots: false };
+            _ = self.shared.source.ask(&mut replica, last, HOLD_RENEWAL).await;
+        }
         let mut kept: Vec<_> = self.copy.parts().map(|part| &part.name).collect();
         kept.sort();
         for name in (0..self.parts_put).map(|number| self.part_name(number)) {
@@ -299,7 +330,12 @@ impl<'a, S: Source> Copier<'a, S> {
         self.on_advance();
         let part = self.put(bytes, Question::Hold { snapshots: false }).await?;
         self.copy.journal.push(part);
-        self.through = Some(through.plus(values.len() as u64));
+        let (after, through) = (through, through.plus(values.len() as u64));
+        self.through = Some(through);
+        if let Some((_, slots)) = &mut self.archive {
+            let digest = digest(0, self.copy.shard, &values);
+            slots.push(CopiedSlots { replica: self.called, after, through, digest });
+        }
         Ok(())
     }
 
@@ -335,6 +371,7 @@ impl<'a, S: Source> Copier<'a, S> {
         self.copy.files = files.cloned().collect();
         self.copy.files.sort_by_key(|file| file.info.id);
         self.copy.journal.clear();
+        self.archive.iter_mut().for_each(|(_, slots)| slots.clear());
         self.through = Some(base.unwrap_or_default());
         Ok(())
     }
@@ -388,11 +425,20 @@ impl<'a, S: Source> Copier<'a, S> {
         let &Shared { source, place, patience, .. } = self.shared;
         let name = self.part_name(self.parts_put);
         self.parts_put += 1;
-        let (clock, mut upload) = (source.reader(), pin!(place.put_part(name, bytes)));
+        let (clock, bytes) = (source.reader(), Bytes::from(bytes));
+        let (repeater, put) = (self.archive.as_ref().map(|it| it.0), async || {
+            place.put_part(name.clone(), bytes.clone()).await
+        });
+        let mut upload = pin!(async {
+            match repeater {
+                Some(repeater) => repeater.send(clock, put).await,
+                None => put().await,
+            }
+        });
         let part = loop {
             let pause = pin!(async { clock.sleep(HOLD_RENEWAL).await });
-            if let Either::Left((part, _)) = select(upload.as_mut(), pause).await {
-                break part?;
+            if let Either::Left((outcome, _)) = select(upload.as_mut(), pause).await {
+                break outcome?;
             }
             if clock.now() - self.last_progress < patience
                 && let Some(replica) = &mut self.replica
@@ -438,6 +484,7 @@ impl<'a, S: Source> Copier<'a, S> {
         let turn = self.replicas_tried.checked_rem(replicas.len());
         self.replicas_tried += 1;
         let replica = replicas[turn.ok_or(admin::Error::Unreachable)?];
+        self.called = replica;
         // Skip a replica that may not have checkpointed the partitions that migrated to it. Such a
         // replica does not report the current epoch as durable.
         let status = self.shared.source.status(&membership, replica).await?;

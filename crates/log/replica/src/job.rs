@@ -59,9 +59,7 @@ pub enum Job {
         question: Question,
     },
     Hold(Hold),
-    /// Gives the slot that each peer last had on its disk, if it has said so. The journal after those
-    /// is kept, within a limit, so that a peer which has been away can read it.
-    KeepJournalAfter(Vec<Option<Slot>>),
+    KeepJournalFor(Readers),
     Migration(Task),
     /// These run in order, but may overtake the other jobs.
     Spool(SpoolJob),
@@ -73,8 +71,28 @@ pub enum Job {
     WriteVerdict(Verdict),
 }
 
-/// The files that must stay readable, disk space permitting, because a peer is copying them.
+/// Those who may come to read the journal. It is kept for them, within limits, even once a checkpoint covers it.
+#[derive(Clone, Debug, Default)]
+pub struct Readers {
+    /// The slot that each peer last had on its disk, if it has said so.
+    pub peers: Vec<Option<Slot>>,
+    /// The archives that this process has heard from.
+    pub archives: Vec<Archive>,
+    /// Whether an archive that only an earlier process heard from has had its time to call.
+    pub has_outwaited_archives: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Archive {
+    pub id: u64,
+    /// It needs no slot up to this one.
+    pub stored: Slot,
+    /// Whether it has been heard from within [`ARCHIVER_OUTAGE`](gridlog_protocol::timeouts::ARCHIVER_OUTAGE).
+    pub is_recent: bool,
+}
+
+/// The files that must stay readable, disk space permitting, because a peer is copying them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hold {
     Nothing,
     /// Keep the journal. Checkpoints continue, so that a slow peer cannot lengthen this replica's

@@ -37,7 +37,9 @@ pub use checkpoint::recipients::Recipients;
 pub use checkpoint::transplant::SourceShard;
 pub use gridlog_execution::ReadLimits;
 pub use gridlog_storage::checkpoint::Verdict;
-pub use job::{Damage, Event, Hold, Job, Loaded, Outcome, Round, Saved, Unstored};
+pub use job::{
+    Archive, Damage, Event, Hold, Job, Loaded, Outcome, Readers, Round, Saved, Unstored,
+};
 pub use migration::{Chunk, PendingImports, Report, Task};
 pub use role::{Host, Replica};
 pub use runtime::{Inline, Threaded, Work};

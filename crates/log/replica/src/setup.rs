@@ -31,6 +31,9 @@ pub struct Tuning {
     /// A journal smaller than this triggers no checkpoint for being slow to replay, except by the next
     /// figure. It is also the unit for how much journal is kept for an absent peer.
     pub journal_floor_bytes: u64,
+    /// Whether more journal is kept for an archive than for an absent peer, as far as the disk has room. It is
+    /// off if the floor has been lowered, since that asks for small journals.
+    pub outlasts_archiver_outages: bool,
     /// So that a small shard restarts quickly, a checkpoint is also due once one thread would have to
     /// replay this much and the journal is larger than the snapshots, or twice this much.
     pub quick_replay_bytes: u64,
@@ -88,6 +91,7 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             journal_floor_bytes: 512 << 20,
+            outlasts_archiver_outages: true,
             quick_replay_bytes: 32 << 20,
             busy_partition_bytes: 64 << 20,
             segment_bytes: 32 << 20,
@@ -119,6 +123,7 @@ impl Tuning {
     pub fn tiny() -> Tuning {
         Tuning {
             journal_floor_bytes: 2048,
+            outlasts_archiver_outages: false,
             segment_bytes: 1024,
             backlog_bytes: 32 << 10,
             reserve_bytes: 512,

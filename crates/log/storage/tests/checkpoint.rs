@@ -166,12 +166,12 @@ fn a_page_does_not_end_with_its_segment() {
 fn slots_that_the_manifest_covers_are_kept_on_request_and_the_oldest_go_first() {
     let (mut journal, _) = open(&MemFs::new(), 0);
     journal.append(None, &slots(1..=100)).unwrap();
-    journal.keep_past(Slot(30), u64::MAX);
+    journal.keep_past([(Slot(30), u64::MAX)]);
     journal.advance_manifest_slot(Slot(90))(&mut |_| Ok(())).unwrap();
     assert!(journal.reaches_back_to(Slot(30)) && !journal.reaches_back_to(Slot(5)));
-    journal.keep_past(Slot(30), journal.bytes_after(Slot(50)));
+    journal.keep_past([(Slot(30), journal.bytes_after(Slot(50)))]);
     assert!(journal.reaches_back_to(Slot(75)) && !journal.reaches_back_to(Slot(30)));
-    journal.keep_past(Slot(30), 0);
+    journal.keep_past([(Slot(30), 0)]);
     assert_eq!(journal.read_after(Slot(90), u64::MAX).unwrap().unwrap().values.len(), 10);
 }
 

@@ -219,7 +219,7 @@ fn slots_whose_sync_failed_are_not_taken_for_damage_once_a_checkpoint_has_made_t
 {
     for (seed, manifest) in (0..50).zip([6, 8].into_iter().cycle()) {
         let (fs, mut journal) = with_a_lost_save(seed);
-        journal.keep_past(Slot(0), u64::MAX);
+        journal.keep_past([(Slot(0), u64::MAX)]);
         journal.advance_manifest_slot(Slot(manifest))(&mut |_| Ok(())).unwrap();
         journal.append(LOG, &slots(9..=10)).unwrap();
         journal.read_after(Slot(3), u64::MAX).unwrap();

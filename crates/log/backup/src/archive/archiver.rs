@@ -9,26 +9,32 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures_util::future::{Either, select, try_join};
+use futures_util::future::{Either, select, try_join5};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use gridlog_cluster::Config;
 use gridlog_log_client::{ClusterWith, Reader, Routes, admin};
-use gridlog_protocol::timeouts::STATE_TRANSFER_HOLD;
 use gridlog_protocol::{Epoch, LogFormat, LogId, Membership, ShardId, Slot};
 use indicatif::ProgressBar;
+use tokio::sync::{Mutex, Semaphore};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::follower::Follower;
-use super::plan::Objects;
-use super::{ArchiveError, Extent, Timeline, timeline};
-use crate::shard::Copier;
+use super::plan::{Base, Objects};
+use super::segment::Segment;
+use super::{ArchiveError, timeline};
+use crate::repeater::Repeater;
 use crate::source::Remote;
 use crate::take::{check_machine, running_log};
 use crate::{Error, Manifest, Place, Plan, Source};
 
 /// The first format in which every replica can decode a follower's question.
 pub(super) const FIRST_FORMAT: LogFormat = LogFormat::V6;
-const BASE_LIFETIME_MS: u64 = 24 * 3_600_000;
+/// How much of the journal, of all shards together, may be on its way from the replicas to the store.
+const JOURNAL_MEMORY_BYTES: usize = 64 << 20;
+/// Each copy of a base holds a part in memory.
+const COPIES_AT_ONCE: usize = 4;
+/// An object in each timeline that is never written again. See [`identify`].
+const ANCHOR: &str = "anchor";
 
 /// What to archive, and where.
 #[derive(Clone, Copy)]
@@ -73,6 +79,19 @@ pub enum Event<'a> {
     },
     /// The shard's replicas no longer have the slots after this one.
     Gap(ShardId, Slot),
+    /// The shard's newest slot that can be restored is at least this old.
+    Late {
+        shard: ShardId,
+        behind: Duration,
+    },
+    /// The store lacks an object that the shard's newest slot needs, so a base is taken.
+    Lost(ShardId),
+    /// Other replicas' journals differ from the one that a base was copied from, soon after this slot.
+    Disputed {
+        shard: ShardId,
+        replica: &'a str,
+        after: Slot,
+    },
     /// It carries on, and tries again.
     Trouble(&'a Error),
 }
@@ -83,10 +102,15 @@ pub(super) struct Archiver<'a, S> {
     pub task: Task<'a>,
     pub log: LogId,
     pub timeline: String,
-    /// Stands for the place, so that replicas keep one position for it however often an archiver restarts.
+    /// Replicas keep one position for each archive, under this.
     pub id: u64,
-    /// What was in the store at the start, and what has been added. Each base displaces its shard's earlier objects.
+    /// What this process has stored. Each base displaces its shard's earlier objects.
     pub objects: RefCell<Objects>,
+    /// These three bound its memory, however many shards there are. `memory` has a permit for each byte.
+    pub memory: Semaphore,
+    pub copies: Semaphore,
+    pub listing: Mutex<()>,
+    manifests: Repeater,
     membership: RefCell<Arc<Membership>>,
     /// The epochs whose records this archiver has stored.
     recorded: RefCell<BTreeSet<Epoch>>,
@@ -117,9 +141,14 @@ pub async fn run_from(source: &impl Source, task: Task<'_>) -> Result<Infallible
         }
         let log = running_log(source, &membership).await?;
         let timeline = timeline::name_of(config.cluster, log);
+        let (start, clock) = (Repeater::new(task.pace.round), source.reader());
         let archiver = Archiver {
-            objects: Timeline::read(place, &timeline, Extent::Newest).await?.objects.into(),
-            id: xxh3_64(place.to_string().as_bytes()),
+            id: start.send(clock, async || identify(place, &timeline, task.seed).await).await?,
+            objects: RefCell::default(),
+            memory: Semaphore::new(JOURNAL_MEMORY_BYTES),
+            copies: Semaphore::new(COPIES_AT_ONCE),
+            listing: Mutex::new(()),
+            manifests: Repeater::new(task.pace.round),
             membership: membership.into(),
             recorded: RefCell::default(),
             source,
@@ -129,9 +158,10 @@ pub async fn run_from(source: &impl Source, task: Task<'_>) -> Result<Infallible
             began,
             last_id,
         };
-        // A place that cannot be written is a mistake at the start, and an outage only later.
+        // A place that cannot be listed or written is a mistake at the start, and an outage only later.
         let (folder, manifest) = archiver.record_of(&archiver.membership());
-        archiver.add(&folder, &manifest).await?;
+        start.send(clock, async || place.child(&folder).objects().await).await?;
+        start.send(clock, async || archiver.write(&folder, &manifest).await).await?;
         report(Event::Began(&archiver.timeline));
         archiver.follow_until_the_log_changes(shards).await?;
     }
@@ -186,7 +216,13 @@ impl<S: Source> Archiver<'_, S> {
     /// Ends when the shard is removed.
     async fn follow(&self, shard: ShardId) -> Result<(), Error> {
         let follower = &Follower::new(self, shard);
-        let storing = pin!(try_join(follower.store_journal(), self.take_bases(follower)));
+        let storing = pin!(try_join5(
+            follower.read_journal(),
+            follower.store_journal(),
+            follower.take_bases(),
+            follower.audit(),
+            follower.watch_lag(),
+        ));
         match select(pin!(follower.watch_replicas()), storing).await {
             Either::Left(_) => Ok(()),
             Either::Right((Err(error), _)) => Err(error),
@@ -196,10 +232,11 @@ impl<S: Source> Archiver<'_, S> {
     /// Repeats a request until the store has taken it.
     pub async fn persist<T>(
         &self,
+        repeater: &Repeater,
         request: impl AsyncFn() -> Result<T, Error>,
     ) -> Result<T, Error> {
         loop {
-            match request().await {
+            match repeater.send(self.source.reader(), &request).await {
                 Err(error @ Error::Store { .. }) => (self.task.report)(Event::Trouble(&error)),
                 outcome => return outcome,
             }
@@ -211,7 +248,7 @@ impl<S: Source> Archiver<'_, S> {
         if !self.recorded.borrow().contains(&membership.epoch) {
             admin::check_format(membership.format)?;
             let (folder, manifest) = self.record_of(membership);
-            self.persist(async || self.add(&folder, &manifest).await).await?;
+            self.add(&folder, &manifest).await?;
             self.recorded.borrow_mut().insert(membership.epoch);
         }
         Ok(())
@@ -224,7 +261,7 @@ impl<S: Source> Archiver<'_, S> {
         (folder, Manifest { id: self.timeline.clone(), ..manifest })
     }
 
-    fn new_plan<'a>(&'a self, progress: &'a ProgressBar) -> Plan<'a> {
+    pub fn new_plan<'a>(&'a self, progress: &'a ProgressBar) -> Plan<'a> {
         let Task { config, place, patience, .. } = self.task;
         self.last_id.update(|id| xxh3_64(&id.to_le_bytes()));
         Plan { id: self.last_id.get(), began: self.now(), config, place, patience, progress }
@@ -238,100 +275,60 @@ impl<S: Source> Archiver<'_, S> {
         self.now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
     }
 
-    async fn add(&self, folder: &str, manifest: &Manifest) -> Result<(), Error> {
+    /// Stores a base's manifest, or the record of an epoch.
+    pub async fn add(&self, folder: &str, manifest: &Manifest) -> Result<(), Error> {
+        self.persist(&self.manifests, async || self.write(folder, manifest).await).await
+    }
+
+    async fn write(&self, folder: &str, manifest: &Manifest) -> Result<(), Error> {
         self.task.place.make_folder(folder)?;
         manifest.write(&self.task.place.child(folder)).await?;
         self.objects.borrow_mut().add(folder, manifest, self.now_ms());
         Ok(())
     }
 
-    /// A base postpones its replica's checkpoints, so at most half of the time goes to copying.
-    async fn take_bases(&self, follower: &Follower<'_, S>) -> Result<Infallible, Error> {
-        let (clock, shard) = (self.source.reader(), follower.shard);
-        let (mut format, mut doubts) = (self.membership().format, 0);
-        loop {
-            clock.sleep(self.task.pace.round / 4).await;
-            let (began, membership) = (clock.now(), self.membership());
-            let is_owner = membership.placement.map.shards().any(|it| it == shard);
-            let Some(stored) = follower.stored.get().filter(|_| is_owner) else { continue };
-            // The last base may have been copied from a replica that has since been found to be wrong.
-            let reasons = (membership.format, follower.divergences.get());
-            if reasons == (format, doubts) && !self.needs_base(shard, stored) {
-                continue;
-            }
-            let mut rest = Duration::ZERO;
-            match self.take_base(shard, stored, &membership).await {
-                Ok(()) => (format, doubts) = reasons,
-                // The next attempt has the new membership.
-                Err(Error::Moving) => {}
-                Err(error) => {
-                    (self.task.report)(Event::Trouble(&error));
-                    // The hold outlasts the attempt. A store that refuses at once would renew it for ever.
-                    rest = 2 * STATE_TRANSFER_HOLD.lifetime(self.task.config.settings().patience);
-                }
-            }
-            clock.sleep(rest + (clock.now() - began)).await;
+    /// Joins the segment to the one before it, so that `objects` does not grow.
+    pub fn note_segment(&self, mut segment: Segment) {
+        let objects = &mut *self.objects.borrow_mut();
+        let before = objects.segments_of(segment.shard).find(|it| it.last.next() == segment.first);
+        if let Some(before) = before.cloned() {
+            segment.first = before.first;
+            objects.segments.remove(&before);
         }
+        objects.segments.insert(segment);
     }
 
-    fn needs_base(&self, shard: ShardId, stored: Slot) -> bool {
+    /// The shard's base, with the last slot that it reaches, unless this process has none that it relies on.
+    pub fn base_of(&self, shard: ShardId) -> Option<(Base, Slot)> {
         let objects = self.objects.borrow();
-        let newest = objects.bases.iter().filter(|it| it.shard == shard).max_by_key(|it| it.slot);
-        let Some(base) = newest.filter(|base| objects.reach(base) >= stored) else { return true };
-        let journal = objects.segments_of(shard).filter(|it| it.last > base.slot);
-        journal.map(|it| it.bytes).sum::<u64>()
-            > self.task.pace.least_journal_bytes.max(2 * base.bytes)
-            || self.now_ms().saturating_sub(base.stored_ms) > BASE_LIFETIME_MS
+        let base = objects.bases.iter().rfind(|it| it.shard == shard)?;
+        Some((base.clone(), objects.reach(base)))
     }
 
-    /// Backs up one shard, at `stored` or later, so that the follower's segments lead on from the base.
-    async fn take_base(
-        &self,
-        shard: ShardId,
-        stored: Slot,
-        membership: &Membership,
-    ) -> Result<(), Error> {
-        let (progress, timeline) = (ProgressBar::hidden(), &self.timeline);
-        let plan = self.new_plan(&progress);
-        let goal = Cell::new(stored.max(membership.since).max(Slot(1)));
-        let mut shared = plan.shared(self.source, self.log, membership, &goal);
-        let id = std::mem::take(&mut shared.id);
-        shared.id = format!("{timeline}/parts/{id}");
-        let mut copier = Copier::new(shard, &shared);
-        let reached = copier.reach_goal().await;
-        let slot = goal.get();
-        if reached.is_err() || !self.is_in_force(membership, shard, slot).await {
-            copier.abandon().await;
-            return reached.and(Err(Error::Moving));
-        }
-        let folder = format!("{timeline}/bases/{}", timeline::name_of_base(shard, slot, &id));
-        let mut copy = copier.finish().await;
-        copy.state_hash = None;
-        let mut manifest =
-            Manifest { id: timeline.clone(), ..plan.manifest(slot, vec![copy], membership) };
-        manifest.places = self.source.register(self.task.place, &manifest).await;
-        self.persist(async || self.add(&folder, &manifest).await).await?;
-        if let Err(error) = self.source.link_records(self.task.place, &manifest).await {
-            (self.task.report)(Event::Trouble(&error));
-        }
-        let Objects { bases, segments, .. } = &mut *self.objects.borrow_mut();
-        bases.retain(|it| it.shard != shard || it.folder == folder);
-        segments.retain(|it| it.shard != shard || it.last > slot);
-        (self.task.report)(Event::Base { shard, slot, bytes: manifest.size_bytes() });
-        Ok(())
+    pub fn reach_of(&self, shard: ShardId) -> Option<Slot> {
+        self.base_of(shard).map(|(_, reach)| reach)
     }
 
-    /// Whether no later membership took effect by `slot`. A base must record the one that is in force.
-    async fn is_in_force(&self, membership: &Membership, shard: ShardId, slot: Slot) -> bool {
-        for node in membership.replicas_of(shard) {
-            let Ok(status) = self.source.status(membership, node).await else { continue };
-            let has_passed =
-                status.replica.is_some_and(|it| it.log == Some(self.log) && it.applied >= slot);
-            if has_passed && status.epoch == membership.epoch {
-                return true;
-            }
-        }
-        let next = Epoch(membership.epoch.0 + 1);
-        self.objects.borrow().epochs.get(&next).is_some_and(|(since, _)| *since > slot)
+    pub fn is_owner(&self, shard: ShardId) -> bool {
+        self.membership().placement.map.shards().any(|it| it == shard)
     }
+
+    pub fn is_short_of_memory(&self) -> bool {
+        self.memory.available_permits() < JOURNAL_MEMORY_BYTES / 4
+    }
+}
+
+/// Tells this timeline in this place from every other, even from its copies and from one at the same path on
+/// another machine. It stays the same however often an archiver restarts.
+async fn identify(place: &Place, timeline: &str, random: u64) -> Result<u64, Error> {
+    let folder = place.child(timeline);
+    place.make_folder(timeline)?;
+    if folder.get(ANCHOR).await?.is_none() {
+        folder.create(ANCHOR, format!("{random:016x}\n").into_bytes()).await?;
+    }
+    let missing = || Error::Missing(folder.name_of(ANCHOR));
+    let contents = folder.get(ANCHOR).await?.ok_or_else(missing)?;
+    let location = folder.location(ANCHOR).await?.ok_or_else(missing)?;
+    // With the top bit set it always has the same length in a message, so a simulation repeats.
+    Ok(xxh3_64(&[&contents, location.as_bytes()].concat()) | 1 << 63)
 }

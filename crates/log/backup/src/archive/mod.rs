@@ -14,8 +14,10 @@
 //! and `prune` deletes what only old slots need.
 
 mod archiver;
+mod bases;
 mod follower;
 mod moment;
+mod pages;
 mod plan;
 mod prune;
 pub(crate) mod segment;

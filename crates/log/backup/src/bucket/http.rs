@@ -28,7 +28,7 @@ const PIECE_BYTES: usize = 16 << 10;
 /// A store now and then loses one request. If it loses the next as well, the failure is final.
 const STALLED_ATTEMPTS: usize = 2;
 /// The statuses with which a store says that the same request may succeed later.
-const PASSING_FAULTS: [u16; 6] = [408, 429, 500, 502, 503, 504];
+const PASSING_FAULTS: [u16; 7] = [408, 409, 429, 500, 502, 503, 504];
 
 #[derive(Debug)]
 pub struct Connector {

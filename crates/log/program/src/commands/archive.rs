@@ -104,6 +104,19 @@ fn report(event: Event<'_>, place: &Place, warned: &Cell<Option<Instant>>) {
             "warning: the replicas of shard {shard} no longer have the slots after {slot}, so the \
              archive has a gap until the next base"
         ),
+        Event::Late { shard, behind } => eprintln!(
+            "warning: the archive of shard {shard} is at least {} s behind; if the site were lost \
+             now, so would those writes be",
+            behind.as_secs()
+        ),
+        Event::Lost(shard) => eprintln!(
+            "warning: the store has lost an object of shard {shard}, so the archive has a gap until \
+             the next base; make sure that nothing but `gridlog archive prune` deletes there"
+        ),
+        Event::Disputed { shard, replica, after } => eprintln!(
+            "warning: the journal of {replica} differs from that of another replica of shard \
+             {shard}, soon after slot {after}; test the memory of their machines"
+        ),
         Event::Trouble(_) if warned.get().is_some_and(|it| it.elapsed() < WARNING_PERIOD) => {}
         Event::Trouble(error) => {
             warned.set(Some(Instant::now()));

@@ -77,6 +77,10 @@ pub fn longest_idle_hold(cx: &Context) -> Duration {
     patience_with_disks(cx) * 600
 }
 
+/// How long a replica keeps all the journal that fits for an archiver that is silent. It covers a
+/// reboot or a repair by hand, and so does not go by the cluster's patience.
+pub const ARCHIVER_OUTAGE: Duration = Duration::from_secs(3600);
+
 /// How long an answer of this size may take to reach a backup, which can renew no hold meanwhile. The
 /// copiers of all shards may share one thin link.
 pub fn backup_answer_transit(bytes: usize) -> Duration {

@@ -2,20 +2,19 @@
 //!
 //! Each question renews a *hold*, which keeps the files being read from being replaced or deleted
 //! for a limited time. An operator asks one question at a time, so its hold also lasts while the answer
-//! waits for the disk or is on its way. Peers also report how far their disks reach, and the journal is kept from
+//! waits for the disk or is on its way, until the next question shows that it has arrived. Peers also report how far their disks reach, and the journal is kept from
 //! there in case one goes away. An archiver reports how far it has stored in the same way, and takes no hold.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-use gridlog_protocol::timeouts::{STATE_TRANSFER_HOLD, backup_answer_transit};
+use gridlog_protocol::timeouts::{ARCHIVER_OUTAGE, STATE_TRANSFER_HOLD, backup_answer_transit};
 use gridlog_protocol::wire::catch_up::{Answer, Question};
 use gridlog_protocol::wire::frontend::Response;
 use gridlog_protocol::wire::message::{Message, ToReplica};
 use gridlog_protocol::wire::value::Value;
 use gridlog_protocol::{ConnId, NodeId, Slot, Tag, Ticket, Time};
 
-use crate::job::{Hold, Job};
+use crate::job::{Archive, Hold, Job, Readers};
 use crate::role::JobContext;
 
 /// Questions beyond this many are dropped, and will be asked again.
@@ -41,18 +40,23 @@ pub(crate) struct CatchUpSource {
     /// When the hold on the journal expires, and when the hold on the snapshots does.
     journal_until: Option<Time>,
     snapshots_until: Option<Time>,
+    /// For each operator whose last answer may still be on its way, what that holds and until when.
+    in_transit: BTreeMap<ConnId, (Hold, Time)>,
     /// What each peer last said was durable, if it has since this process started. An absent peer's
     /// entry stays until it is removed from the membership.
     peers_durable: BTreeMap<NodeId, Option<Slot>>,
-    /// How far each archive has been stored, most recently heard from first.
-    archives: VecDeque<(u64, Slot)>,
+    /// The archives, most recently heard from first, each with the time until which it is recent.
+    archives: VecDeque<(Archive, Time)>,
+    /// Until when the journal is kept for archives that only an earlier process heard from.
+    earlier_archives_until: Option<Time>,
 }
 
 impl CatchUpSource {
     pub fn new(peers: Vec<NodeId>, cx: &mut JobContext) -> CatchUpSource {
         let peers_durable = peers.into_iter().map(|peer| (peer, None)).collect();
-        let source = CatchUpSource { peers_durable, ..CatchUpSource::default() };
-        source.tell_disk_of_peers(cx);
+        let earlier_archives_until = Some(cx.now + ARCHIVER_OUTAGE);
+        let source = CatchUpSource { peers_durable, earlier_archives_until, ..Default::default() };
+        source.tell_disk_of_readers(cx);
         source
     }
 
@@ -115,6 +119,9 @@ impl CatchUpSource {
         let ticket = cx.ticket();
         self.orders.insert(ticket, (from, hold_for(&question)));
         self.on_question(cx.me, ticket, question, cx);
+        let before = self.held();
+        self.in_transit.remove(&from.0);
+        self.tell_disk(before, cx);
     }
 
     pub fn on_answered(&mut self, to: NodeId, ticket: Ticket, answer: Answer, cx: &mut JobContext) {
@@ -131,7 +138,12 @@ impl CatchUpSource {
                 Answer::Slots { values, .. } => values.iter().map(Value::size_bytes).sum(),
                 _ => 0,
             };
-            self.hold_longer(what, backup_answer_transit(bytes), cx);
+            self.hold(what, cx);
+            if what != Hold::Nothing {
+                let lifetime = STATE_TRANSFER_HOLD.lifetime(cx.settings.patience);
+                let until = cx.now + lifetime + backup_answer_transit(bytes);
+                self.in_transit.insert(conn, (what, until));
+            }
             return cx.answer(conn, &Response::ReplicaAnswer { tag, answer });
         }
         cx.send(to, Message::Replica(ToReplica::Answer { ticket, answer }));
@@ -139,17 +151,18 @@ impl CatchUpSource {
 
     pub fn on_peer_durable(&mut self, peer: NodeId, slot: Slot, cx: &mut JobContext) {
         if self.peers_durable.insert(peer, Some(slot)) != Some(Some(slot)) {
-            self.tell_disk_of_peers(cx);
+            self.tell_disk_of_readers(cx);
         }
     }
 
-    fn on_archived(&mut self, archive: u64, stored: Slot, cx: &mut JobContext) {
-        let is_news = !self.archives.contains(&(archive, stored));
-        self.archives.retain(|&(other, _)| other != archive);
+    fn on_archived(&mut self, id: u64, stored: Slot, cx: &mut JobContext) {
+        let archive = Archive { id, stored, is_recent: true };
+        let is_news = self.archives.iter().all(|&(known, _)| known != archive);
+        self.archives.retain(|(other, _)| other.id != id);
         self.archives.truncate(MAX_ARCHIVES - 1);
-        self.archives.push_front((archive, stored));
+        self.archives.push_front((archive, cx.now + ARCHIVER_OUTAGE));
         if is_news {
-            self.tell_disk_of_peers(cx);
+            self.tell_disk_of_readers(cx);
         }
     }
 
@@ -157,27 +170,24 @@ impl CatchUpSource {
         let before = self.peers_durable.len();
         self.peers_durable.retain(|peer, _| cx.membership.nodes.contains_key(peer));
         if self.peers_durable.len() < before {
-            self.tell_disk_of_peers(cx);
+            self.tell_disk_of_readers(cx);
         }
     }
 
-    fn tell_disk_of_peers(&self, cx: &mut JobContext) {
-        let archives = self.archives.iter().map(|&(_, stored)| Some(stored));
-        cx.assign(Job::KeepJournalAfter(
-            self.peers_durable.values().copied().chain(archives).collect(),
-        ));
+    fn tell_disk_of_readers(&self, cx: &mut JobContext) {
+        cx.assign(Job::KeepJournalFor(Readers {
+            peers: self.peers_durable.values().copied().collect(),
+            archives: self.archives.iter().map(|&(archive, _)| archive).collect(),
+            has_outwaited_archives: self.earlier_archives_until.is_none(),
+        }));
     }
 
     pub fn hold(&mut self, what: Hold, cx: &mut JobContext) {
-        self.hold_longer(what, Duration::ZERO, cx);
-    }
-
-    fn hold_longer(&mut self, what: Hold, extra: Duration, cx: &mut JobContext) {
         if what == Hold::Nothing {
             return;
         }
         let before = self.held();
-        let until = Some(cx.now + STATE_TRANSFER_HOLD.lifetime(cx.settings.patience) + extra);
+        let until = Some(cx.now + STATE_TRANSFER_HOLD.lifetime(cx.settings.patience));
         self.journal_until = self.journal_until.max(until);
         if what == Hold::Everything {
             self.snapshots_until = self.snapshots_until.max(until);
@@ -191,15 +201,26 @@ impl CatchUpSource {
         for until in [&mut self.journal_until, &mut self.snapshots_until] {
             until.take_if(|until| !is_answering && cx.due(*until));
         }
+        self.in_transit.retain(|_, &mut (_, until)| !cx.due(until));
         self.tell_disk(before, cx);
+
+        let mut is_news = self.earlier_archives_until.take_if(|until| cx.due(*until)).is_some();
+        for (archive, until) in self.archives.iter_mut().filter(|(it, _)| it.is_recent) {
+            archive.is_recent = !cx.due(*until);
+            is_news |= !archive.is_recent;
+        }
+        if is_news {
+            self.tell_disk_of_readers(cx);
+        }
     }
 
     fn held(&self) -> Hold {
-        match (self.journal_until, self.snapshots_until) {
+        let renewed = match (self.journal_until, self.snapshots_until) {
             (_, Some(_)) => Hold::Everything,
             (Some(_), None) => Hold::Journal,
             (None, None) => Hold::Nothing,
-        }
+        };
+        self.in_transit.values().map(|&(what, _)| what).fold(renewed, Hold::max)
     }
 
     fn tell_disk(&self, before: Hold, cx: &mut JobContext) {

@@ -67,6 +67,8 @@ pub(crate) struct Checkpointer<S, F: Fs> {
 pub(crate) enum Step {
     Idle,
     Wrote,
+    /// Only the manifest is left, and it waits for the journal's next save.
+    AwaitsSave,
     DiskFull,
 }
 
@@ -133,8 +135,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             Job::WriteVerdict(verdict) => {
                 return verdict.write(&self.journal_writer.fs).map(|()| None);
             }
-            Job::KeepJournalAfter(slots) => {
-                *self.journal_writer.peers_durable.lock() = slots;
+            Job::KeepJournalFor(readers) => {
+                *self.journal_writer.readers.lock() = readers;
                 return Ok(None);
             }
             Job::Hold(hold) => {
@@ -315,6 +317,10 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let Some(mut checkpoint) = self.take_due_checkpoint()? else {
             return self.scrub().map(|()| Step::Idle);
         };
+        if checkpoint.awaits_save(&self.journal_writer) {
+            self.checkpoint = Some(checkpoint);
+            return Ok(Step::AwaitsSave);
+        }
         let haste = match self.is_overdue() {
             true => Haste::Utmost,
             false => checkpoint.haste(&self.journal_writer, self.can_wait()?)?,

@@ -196,6 +196,14 @@ impl Checkpoint {
         self.files.is_empty()
     }
 
+    /// Whether the next file is the manifest, and some of its slots have yet to be saved. The journal takes no
+    /// slot that a manifest covers, so an archiver or a peer would never get those.
+    pub fn awaits_save<F: Fs>(&self, journal_writer: &JournalWriter<F>) -> bool {
+        matches!(self.files.front(), Some((FileId::Manifest, _)))
+            && !self.is_stuck
+            && journal_writer.has_yet_to_save(self.global.slot())
+    }
+
     /// Writes the next file, or passes over it for lack of room. After that the manifest gives the error of
     /// a full disk.
     pub fn step<S: StateMachine, F: Fs>(

@@ -9,6 +9,7 @@
 //! state-hash                a hash of the state at a recent slot, to check a replay against
 //! high-water                the highest slot that has been durable, to notice a lost end
 //! packed-away               how much larger the journal is once unpacked
+//! archives                  the archives that the journal is kept for
 //! sound                     an empty file, whose name is the verdict on the state
 //! spare-NAME                an old version of NAME, which its next version will overwrite
 //! retained-NAME-HASH        an old version of NAME, which a peer is copying
@@ -32,6 +33,7 @@
 //! [`FileId`]: gridlog_protocol::wire::catch_up::FileId
 
 mod ahead;
+pub mod archives;
 mod files;
 mod headers;
 pub mod high_water;

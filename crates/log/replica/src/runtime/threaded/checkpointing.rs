@@ -17,6 +17,8 @@ use crate::sync::{Instant, thread};
 
 /// How often the checkpointer checks whether a checkpoint is due.
 const CHECKPOINTER_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a manifest that waits for a save looks whether that has come.
+const SAVE_RETRY: Duration = Duration::from_millis(20);
 /// How long to wait before trying a checkpoint again on a disk that was full.
 const FULL_DISK_RETRY: Duration = Duration::from_secs(2);
 /// The most jobs that are done before a checkpoint step that is due.
@@ -75,6 +77,7 @@ impl<S: StateMachine, F: Fs> Crew<S, F> {
                 .checkpoint(&mut |bytes, haste| self.pace(bytes, haste, &mut since))?
             {
                 Step::Wrote => Duration::ZERO,
+                Step::AwaitsSave => SAVE_RETRY,
                 Step::Idle => CHECKPOINTER_INTERVAL,
                 Step::DiskFull => FULL_DISK_RETRY,
             },

@@ -30,8 +30,11 @@ use crate::{File, Fs};
 /// A segment is full once its slots reach the limit, or it does with its padding. The latter needs
 /// at least this many pages, or a small limit would start a file every few saves.
 const LEAST_PADDED_PAGES: u64 = 1024;
-/// An archiver reads nothing during an upload, so it may be a few segments behind at the peak.
+/// An archiver that is far away may be a few segments behind at the peak.
 const SEGMENTS_CACHED_FOR_A_READER: u8 = 4;
+/// While there is room, a checkpoint frees at most this many spent segments. An archiver's outage may
+/// leave thousands, and the next checkpoint must not wait for them all.
+const MOST_SEGMENTS_FREED_AT_ONCE: usize = 128;
 
 /// An open journal. It may have gaps, and only the slots before the first gap after the manifest
 /// count as [`durable`](Self::durable).
@@ -322,16 +325,18 @@ impl<F: Fs> Journal<F> {
         self.recycles = has_room;
     }
 
-    /// Keeps the slots after `after` readable even once the manifest covers them. If the whole
-    /// journal would then take more than `most_bytes`, the oldest of those go.
-    pub fn keep_past(&mut self, after: Slot, most_bytes: u64) {
-        let mut bytes = 0;
-        let mut newest_first = self.segments.iter().rev();
-        let first_left_out = newest_first.find(|segment| {
-            bytes += segment.bytes;
-            bytes > most_bytes
-        });
-        self.kept_after = first_left_out.map_or(after, |segment| segment.last.max(after));
+    /// Keeps slots readable even once the manifest covers them. For each reader, it is given the slot after
+    /// which to keep them, and the most that the whole journal may take for that reader's sake.
+    pub fn keep_past(&mut self, readers: impl IntoIterator<Item = (Slot, u64)>) {
+        let kept_after = |(after, most_bytes): (Slot, u64)| {
+            let mut bytes = 0;
+            let first_left_out = self.segments.iter().rev().find(|segment| {
+                bytes += segment.bytes;
+                bytes > most_bytes
+            });
+            first_left_out.map_or(after, |segment| segment.last.max(after))
+        };
+        self.kept_after = readers.into_iter().map(kept_after).min().unwrap_or(Slot::MAX);
         self.spend_past();
     }
 
@@ -377,7 +382,9 @@ impl<F: Fs> Journal<F> {
         self.manifest_slot = manifest_slot;
         self.spend_past();
         // Keep about as many segments for reuse as were filled since the last checkpoint.
-        let kept = if self.recycles { self.spent.len().min(needless + needless / 4) } else { 0 };
+        let reused = self.spent.len().min(needless + needless / 4);
+        let postponed = self.spent.len().saturating_sub(MOST_SEGMENTS_FREED_AT_ONCE);
+        let kept = if self.recycles { reused.max(postponed) } else { 0 };
         let surplus: Vec<_> = self.spent.drain(kept..).collect();
         let fs = self.fs.clone();
         move |pace| {
