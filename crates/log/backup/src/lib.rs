@@ -170,8 +170,10 @@ pub enum Error {
     #[error("this backup has the session TTL in its log; leave out --session-ttl")]
     TtlInLog,
     #[error(
-        "replaying shard {shard} gave another state at slot {slot} than its replica had; restore \
-         with the program that the cluster ran, or accept the new state with --ignore-state-hash"
+        "replaying shard {shard} gave another state at slot {slot} than its replicas had; restore \
+         with the program that the cluster ran. If this is that program, the copy is from a replica that \
+         was wrong, so choose another backup or moment. --ignore-state-hash accepts a state that the \
+         cluster may never have had"
     )]
     OtherState { shard: ShardId, slot: Slot },
     #[error(

@@ -15,6 +15,7 @@ use gridlog_protocol::{
 use gridlog_storage::frame::Format;
 use serde::{Deserialize, Serialize};
 
+use crate::archive::proof::Attempt;
 use crate::place::{Part, checksum};
 use crate::{Error, Place, format_2, release_0_1};
 
@@ -70,6 +71,9 @@ pub struct Manifest {
     /// the previous release can restore a backup from before an upgrade was finished.
     #[serde(skip)]
     pub(crate) format: LogFormat,
+    /// For a moment of an archive: the ways to replay each shard, in the order in which to try them.
+    #[serde(skip)]
+    pub(crate) attempts: BTreeMap<ShardId, Vec<Attempt>>,
 }
 
 /// Describes a backup whose shards end at different slots, because no common one could be had.

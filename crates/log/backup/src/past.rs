@@ -49,7 +49,7 @@ impl<S: StateMachine> Past<S> {
         progress.inc_length(share.iter().map(|copy| copy.size_bytes()).sum());
         let scratch = LazyFs::scratch(RealFs::new(scratch)?);
         for copy in share {
-            let (at, snapshots) = replay.shard::<S, _>(copy, &scratch).await?;
+            let (at, snapshots) = replay.shard::<S, _>(copy, &scratch, &mut Vec::new()).await?;
             (self.log_ms, self.last_position) = (at.log_ms(), at.last_position());
             for mut snapshot in snapshots.into_iter().filter(|it| wanted(it.partition())) {
                 self.undecided.extend(snapshot.undecided());

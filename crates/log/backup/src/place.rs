@@ -214,8 +214,10 @@ impl Place {
         let (path, bytes) = (object.into(), Bytes::from(bytes));
         match self.store.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
             Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => {
-                Ok(self.get(object).await? == Some(bytes))
+            // A store gives the same answer while an earlier attempt is still on its way.
+            Err(conflict @ object_store::Error::AlreadyExists { .. }) => {
+                let found = self.get(object).await?.ok_or_else(|| failed(&self.name, conflict))?;
+                Ok(found == bytes)
             }
             Err(cause) => Err(failed(&self.name, cause)),
         }

@@ -25,6 +25,7 @@ use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
+use crate::archive::proof::{Attempt, Pending};
 use crate::archive::segment::{Packed, SEGMENT};
 use crate::lazy_sync::{LazyFs, Syncer};
 use crate::manifest::ShardCopy;
@@ -52,7 +53,7 @@ pub struct Replayed {
     pub undecided: BTreeMap<Position, u32>,
     /// Whether some shards were not replayed, so that `undecided` may lack theirs.
     pub is_partial: bool,
-    /// What the state machine says of a restore of so old a state.
+    /// The bases that were passed over, and what the state machine says of a restore of so old a state.
     pub warnings: Vec<String>,
 }
 
@@ -190,7 +191,9 @@ pub async fn check_volumes<S: StateMachine>(
     let replay = Replay { place, manifest, old: &manifest.config(), lanes: 1, progress };
     for copy in manifest.shards.iter().filter(|copy| unproven.contains(&copy.shard)) {
         progress.inc_length(copy.size_bytes());
-        if load::<S, _>(replay, copy, files.clone()).await?.snapshots(owners).is_none() {
+        let source_shard =
+            load::<S, _>(replay, copy, &mut Pending::default(), files.clone()).await?;
+        if source_shard.snapshots(owners).is_none() {
             return Err(Error::LacksVolumes(copy.shard));
         }
         files.list()?.iter().try_for_each(|name| files.remove(name))?;
@@ -232,7 +235,7 @@ impl Replay<'_> {
         let is_partial = share.len() < manifest.shards.len();
         self.progress.inc_length(share.iter().map(|copy| copy.size_bytes()).sum());
         for copy in &share {
-            let (at, snapshots) = self.shard::<S, F>(copy, scratch).await?;
+            let (at, snapshots) = self.shard::<S, F>(copy, scratch, &mut warnings).await?;
             // The share was chosen by the manifest's placement, and this one is the log's.
             let is_in_share = |shard: &ShardId| share.iter().any(|copy| copy.shard == *shard);
             let owners = || owners_of(&at.placement().map, |id| recipients.wants(id));
@@ -265,14 +268,56 @@ impl Replay<'_> {
 
     /// Replays one shard, and returns its global state and the partitions that it owns. Nothing else of it is
     /// kept, so each partition is freed by the thread that drops it, and `scratch` has room for other files.
+    ///
+    /// If an archive's base is damaged or gives a wrong state, it tries the one before, and adds to `warnings`.
     pub(crate) async fn shard<S: StateMachine, F: Fs>(
         self,
         copy: &ShardCopy,
         scratch: &F,
+        warnings: &mut Vec<String>,
     ) -> Result<(GlobalState, Vec<Snapshot<S>>), Error> {
-        let (Replay { place, manifest, .. }, files) =
-            (self, scratch.folder(&copy.shard.to_string())?);
-        let source_shard = load::<S, F>(self, copy, files.clone()).await?;
+        let (files, only) = (scratch.folder(&copy.shard.to_string())?, [Attempt::of(copy)]);
+        let is_comparable =
+            self.old.machine.version() == S::VERSION && !self.manifest.is_any_state_accepted;
+        let attempts = self.manifest.attempts.get(&copy.shard).filter(|_| is_comparable);
+        let mut failures = Vec::new();
+        for attempt in attempts.map_or(&only[..], |it| it) {
+            if !failures.is_empty() {
+                self.progress.inc_length(attempt.copy.size_bytes());
+            }
+            let outcome = self.attempt(attempt, files.clone()).await;
+            files.list()?.iter().try_for_each(|name| files.remove(name))?;
+            match outcome {
+                Ok(replayed) => {
+                    let warning = |error: &Error| {
+                        let why = error.to_string();
+                        let why = why.split("; ").next().unwrap_or_default();
+                        format!(
+                            "shard {} is restored from an earlier base, since {why}",
+                            copy.shard
+                        )
+                    };
+                    warnings.extend(failures.iter().map(warning));
+                    return Ok(replayed);
+                }
+                Err(Error::Disk(cause)) if cause.kind() != io::ErrorKind::InvalidData => {
+                    return Err(cause.into());
+                }
+                Err(error @ Error::Store { .. }) => return Err(error),
+                Err(error) => failures.push(error),
+            }
+        }
+        Err(failures.swap_remove(0))
+    }
+
+    async fn attempt<S: StateMachine, F: Fs>(
+        self,
+        attempt @ Attempt { copy, onward, .. }: &Attempt,
+        files: F,
+    ) -> Result<(GlobalState, Vec<Snapshot<S>>), Error> {
+        let Replay { place, manifest, .. } = self;
+        let mut pending = attempt.pending(manifest.slot);
+        let mut source_shard = load::<S, F>(self, copy, &mut pending, files).await?;
         let at = source_shard.global();
         let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
         check_whole(place, manifest, owners, copy.shard, at.slot())?;
@@ -281,8 +326,16 @@ impl Replay<'_> {
         }
         let lacking = || incoherent(place, format!("lacks volumes of shard {}", copy.shard));
         let snapshots = source_shard.snapshots(owners).ok_or_else(lacking)?.collect();
-        drop(source_shard);
-        files.list()?.iter().try_for_each(|name| files.remove(name))?;
+        // The snapshots stay as they are while the replay goes on to the hash that proves them.
+        let mut parts = pin!(fetch(place, onward.iter()));
+        while let Some((part, bytes)) = parts.try_next().await? {
+            let timeline = manifest.timeline().unwrap_or_default();
+            let values = Packed::decode(&bytes, timeline, copy.shard)
+                .and_then(|it| it.values_between(source_shard.global().slot(), pending.last_slot()))
+                .map_err(|bad| fault(place, part, bad))?;
+            pending.compare(&source_shard.replay(vec![values]))?;
+        }
+        pending.finish()?;
         Ok((at, snapshots))
     }
 
@@ -312,7 +365,8 @@ impl Replay<'_> {
         self.progress.inc_length(self.manifest.size_bytes());
         for copy in &self.manifest.shards {
             let files = scratch.folder(&copy.shard.to_string())?;
-            let source_shard = load::<S, F>(self, copy, files.clone()).await?;
+            let source_shard =
+                load::<S, F>(self, copy, &mut Pending::default(), files.clone()).await?;
             let end = source_shard.global().last_position();
             for mut snapshot in source_shard.snapshots(owners).into_iter().flatten() {
                 visit(snapshot.partition(), end, snapshot.machine_mut());
@@ -334,6 +388,7 @@ fn lost_partitions(manifest: &Manifest) -> impl Iterator<Item = PartitionId> {
 async fn load<S: StateMachine, F: Fs>(
     Replay { place, manifest, old, lanes, progress }: Replay<'_>,
     copy: &ShardCopy,
+    pending: &mut Pending,
     scratch: F,
 ) -> Result<SourceShard<S, F>, Error> {
     let upgrade = manifest.is_of_release_0_1().then(|| release_0_1::Upgrade::new(old));
@@ -389,7 +444,8 @@ async fn load<S: StateMachine, F: Fs>(
             continue;
         }
         check.on_slots(source_shard.global().slot(), stretch.iter().flatten());
-        check.on_hashes(&source_shard.replay(std::mem::take(&mut stretch)))?;
+        let hashes = source_shard.replay(std::mem::take(&mut stretch));
+        check.on_hashes(&hashes).and_then(|()| pending.compare(&hashes))?;
         stretch_bytes = 0;
     }
     check.finish(|| source_shard.digest())?;

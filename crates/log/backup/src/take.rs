@@ -66,6 +66,7 @@ impl<'a> Plan<'a> {
             is_ttl_confirmed: false,
             is_any_state_accepted: false,
             format: membership.format,
+            attempts: Default::default(),
         }
     }
 

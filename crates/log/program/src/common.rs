@@ -113,6 +113,18 @@ pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     number.map(Duration::from_secs_f64).ok_or("give a number of seconds above zero, such as 2.5")
 }
 
+/// Reads a time with units, such as 48h. It refuses `m` and `M`, which some tools take for minutes and
+/// others for months.
+pub fn duration(text: &str) -> Result<Duration, String> {
+    if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m")) {
+        return Err(
+            "m could mean minutes or months; write min for minutes, or days as in 30d".into()
+        );
+    }
+    humantime::parse_duration(text)
+        .map_err(|_| "give a number and a unit, such as 30s, 15min, 48h or 30d".into())
+}
+
 /// Replaces a file of metrics in one step, since a collector may read it at any time.
 pub fn replace_metrics(file: &Path, text: &str) -> anyhow::Result<()> {
     let draft = file.with_extension("new");

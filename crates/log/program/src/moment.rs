@@ -2,8 +2,9 @@
 
 use anyhow::bail;
 use chrono::{DateTime, SecondsFormat};
-use gridlog_backup::archive::{Extent, Timeline, When};
+use gridlog_backup::archive::{Timeline, Trust, When};
 use gridlog_backup::{Error, Manifest, Place};
+use gridlog_cluster::Config;
 use gridlog_protocol::Slot;
 
 pub use crate::commands::backup::{progress, scratch_folder};
@@ -19,12 +20,25 @@ pub struct Moment {
     /// Which timeline is meant, if `archive status` shows several
     #[arg(long, value_name = "NAME", requires = "at")]
     pub timeline: Option<String>,
+    /// Accept a moment whose base only one replica vouches for, although its shard had several
+    #[arg(long, requires = "at")]
+    pub unproven: bool,
 }
 
 impl Moment {
     /// Describes the plain backup in `place`, or else this moment of the archive there. With `must_have_ended`,
-    /// `latest` is refused while the archive grows.
+    /// `latest` is refused while the old cluster serves.
     pub async fn find(&self, place: &Place, must_have_ended: bool) -> anyhow::Result<Manifest> {
+        self.find_beside(place, must_have_ended, None).await
+    }
+
+    /// As [`find`](Self::find). If `own` is the old cluster's configuration, that cluster is asked with it.
+    pub(crate) async fn find_beside(
+        &self,
+        place: &Place,
+        must_have_ended: bool,
+        own: Option<Config>,
+    ) -> anyhow::Result<Manifest> {
         let Some(when) = self.at else {
             return match Manifest::read(place).await {
                 Err(Error::NoManifest(_)) if Timeline::names_in(place).await.is_ok() => bail!(
@@ -33,13 +47,23 @@ impl Moment {
                 manifest => Ok(manifest?),
             };
         };
-        let extent = if let When::Slot(slot) = when { Extent::From(slot) } else { Extent::Whole };
-        let timeline = Timeline::choose(place, self.timeline.as_deref(), extent).await?;
+        let trust = if self.unproven { Trust::Unproven } else { Trust::Proven };
+        let (timeline, slot) =
+            Timeline::find((place, self.timeline.as_deref()), when, trust).await?;
         timeline.faults.iter().for_each(|fault| eprintln!("warning: {fault}"));
+        let manifest = timeline.manifest(slot?).await?;
         if when == When::Latest && must_have_ended {
-            timeline.check_ended().await?;
+            timeline.check_ended(&manifest, own).await?;
         }
-        Ok(timeline.manifest(timeline.slot_at(when).await?).await?)
+        for (shard, proven) in manifest.unproven_ends() {
+            match proven {
+                Some(slot) => {
+                    eprintln!("Shard {shard}: only one replica vouches for the slots after {slot}.")
+                }
+                None => eprintln!("Shard {shard}: only one replica vouches for its state."),
+            }
+        }
+        Ok(manifest)
     }
 }
 

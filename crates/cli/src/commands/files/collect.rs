@@ -47,10 +47,10 @@ pub enum CollectCommand {
     },
 }
 
-fn floor_s(text: &str) -> Result<u32, &'static str> {
-    let time = humantime::parse_duration(text).ok().filter(|it| it.subsec_nanos() == 0);
+fn floor_s(text: &str) -> Result<u32, String> {
+    let time = Some(crate::common::duration(text)?).filter(|it| it.subsec_nanos() == 0);
     time.and_then(|it| it.as_secs().try_into().ok())
-        .ok_or("give whole seconds with a unit, such as 48h")
+        .ok_or_else(|| "give whole seconds with a unit, such as 48h".into())
 }
 
 impl CollectCommand {

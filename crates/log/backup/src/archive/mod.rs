@@ -9,14 +9,18 @@
 //!
 //! Objects are only added, under names that nobody else chooses, and each after all that it depends
 //! on. So whatever crashes, second archivers and pruners do, a reader sees some subset of true objects.
-//! `plan` decides which slots such a subset can restore, and `timeline` reads one from the store.
-//! `archiver` writes the objects, with a `follower` for each shard's journal. `moment` finds the slot of a time,
-//! and `prune` deletes what only old slots need.
+//! `timeline` lists such a subset, `plan` decides which slots it covers, and `judge` says which of those
+//! can be restored. `archiver` writes the objects, with a `follower` for each shard's journal. `moment` finds the
+//! slot of a time, `proof` the hashes that a replay must give, and `old_site` whether the cluster still serves.
+//! `prune` deletes what only old slots need.
 
 mod archiver;
 mod follower;
+mod judge;
 mod moment;
+mod old_site;
 mod plan;
+pub(crate) mod proof;
 mod prune;
 pub(crate) mod segment;
 #[cfg(test)]
@@ -25,9 +29,10 @@ mod timeline;
 
 pub use archiver::{Event, Pace, Task, run, run_from};
 use gridlog_protocol::{ShardId, Slot};
-pub use moment::When;
+pub use judge::{Shortfall, Window};
+pub use moment::{Trust, When};
 pub use prune::Pruned;
-pub use timeline::{Extent, Timeline, Window};
+pub use timeline::{Extent, Timeline};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
@@ -59,6 +64,25 @@ pub enum ArchiveError {
          lost. Stop it first. For a rehearsal, give --at slot:{0}"
     )]
     StillGrowing(Slot),
+    #[error(
+        "the old cluster still serves, and the archive lacks its writes after slot {0}. Let an archiver \
+         store them, and stop that cluster. For a rehearsal, give --at slot:{0}"
+    )]
+    StillServing(Slot),
+    #[error(
+        "the old cluster may still serve: most of its acceptors' addresses take connections, such as \
+         {address}, and no certificate here lets them be asked. Stop it, or give its cluster.toml as \
+         --config. For a rehearsal, or if those are other processes, give --at slot:{slot}"
+    )]
+    MayStillServe { address: String, slot: Slot },
+    #[error(transparent)]
+    Short(#[from] Shortfall),
+    #[error(
+        "slot {0} needs a base that only one replica vouches for, since no two agreed on a state hash \
+         after it. Choose a moment that `gridlog archive status` shows, or believe that replica with \
+         --unproven"
+    )]
+    Unproven(Slot),
     #[error("an archive needs log format 6; upgrade every node, and run `gridlog upgrade finish`")]
     OldFormat,
     #[error("there is no shard {0}; see `gridlog shard list`")]

@@ -23,6 +23,8 @@ pub(super) struct Objects {
     pub epochs: BTreeMap<Epoch, (Slot, Placement)>,
     pub bases: Vec<Base>,
     pub segments: BTreeSet<Segment>,
+    /// The folders of the bases that no plan may use, since nothing could show that they are right.
+    pub unproven: BTreeSet<String>,
 }
 
 /// A backup of one shard. It has the partitions that the shard owns in `epoch`, and no file later than `slot`.
@@ -50,6 +52,12 @@ impl Objects {
         let (epoch, bases) = self.bases_for(slot, |base| self.reach(base))?;
         let with_journal = |base| (base, self.journal(base, slot).collect());
         Some(Plan { epoch, shards: bases.into_iter().map(with_journal).collect() })
+    }
+
+    /// Whether some base is unproven, and `slot` would have a plan if none were.
+    pub fn covers(&self, slot: Slot) -> bool {
+        !self.unproven.is_empty()
+            && Objects { unproven: BTreeSet::new(), ..self.clone() }.plan(slot).is_some()
     }
 
     /// The slots that have a plan, in order. There is a gap between any two of the ranges.
@@ -116,14 +124,15 @@ impl Objects {
         let (epoch, placement) = self.epoch_at(slot)?;
         let newest = |shard| {
             let earlier = self.bases.iter().filter(|it| it.shard == shard && it.slot <= slot);
-            earlier.filter(|it| reach(it) >= slot).max_by_key(|it| it.slot)
+            let usable = earlier.filter(|it| !self.unproven.contains(&it.folder));
+            usable.filter(|it| reach(it) >= slot).max_by_key(|it| it.slot)
         };
         let owners = BTreeSet::from_iter(placement.map.shards());
         Some((epoch, owners.into_iter().map(newest).collect::<Option<_>>()?))
     }
 
     /// The segments that lead on from `base` without a hole, until one has `through`.
-    fn journal(&self, base: &Base, through: Slot) -> impl Iterator<Item = &Segment> {
+    pub fn journal(&self, base: &Base, through: Slot) -> impl Iterator<Item = &Segment> {
         let mut end = base.slot;
         self.segments_of(base.shard).filter(move |segment| {
             let leads_on = end < through && segment.first <= end.next() && end < segment.last;

@@ -1,6 +1,7 @@
 //! Opens an S3 bucket as the `AWS_` variables describe it, and says which of them an error is about.
 
 mod http;
+mod listing;
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use reqwest::Url;
 
 use self::http::Connector;
+use self::listing::WholeListings;
 use crate::Error;
 use crate::place::failed;
 
@@ -39,7 +41,7 @@ pub fn open(bucket: &str, place: &str, stall: Duration) -> Result<(AmazonS3, Str
     let builder = builder
         .with_bucket_name(bucket)
         .with_retry(RetryConfig { retry_timeout: RETRY_AGE, ..RetryConfig::default() })
-        .with_http_connector(Connector { stall: stall.max(LEAST_STALL) });
+        .with_http_connector(WholeListings(Connector { stall: stall.max(LEAST_STALL) }));
     Ok((builder.build().map_err(|cause| failed(place, cause))?, endpoint))
 }
 
@@ -51,7 +53,8 @@ fn configure(variables: impl Iterator<Item = (String, String)>) -> Result<Amazon
         let found = variables.iter().find(|(it, _)| it == name);
         found.map(|(_, value)| value.trim().to_lowercase()).unwrap_or_default()
     };
-    let mut builder = AmazonS3Builder::new();
+    // Objects are deleted one to a request, and some stores lack the request for several.
+    let mut builder = AmazonS3Builder::new().with_disable_bulk_delete(true);
     // A bucket with Object Lock takes no upload without one.
     if value_of("AWS_REQUEST_CHECKSUM_CALCULATION") != "when_required" {
         builder = builder.with_checksum_algorithm(Checksum::SHA256);

@@ -11,13 +11,13 @@ use gridlog_log_client::Cluster;
 use gridlog_protocol::ShardId;
 use indicatif::HumanBytes;
 
-use crate::common::{ConfigPath, block_on, eprintln, replace_metrics, say, seconds};
+use crate::common::{ConfigPath, block_on, duration, eprintln, replace_metrics, say, seconds};
 use crate::moment::time;
 use crate::table;
 
 /// An outage fails a request every second, and one line in this time says enough.
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
-const NOT_SOUND: &str = "the archive is empty, or has damaged objects, which no moment above needs";
+const NOT_SOUND: &str = "the archive is empty, damaged or cut short, as the lines above say";
 
 /// Keep a copy of the log, from which the cluster can be restored at any moment
 ///
@@ -49,7 +49,7 @@ enum Order {
         #[arg(long, value_name = "NAME")]
         timeline: Option<String>,
         /// Show only the newest moment, and exit with 1 if it is older than this, such as 30s
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = duration)]
         max_lag: Option<Duration>,
         /// Show only the newest moment, and write its time to this file for Prometheus
         #[arg(long, value_name = "FILE")]
@@ -58,8 +58,8 @@ enum Order {
     /// Delete what only older moments need
     Prune {
         place: String,
-        /// How much to keep, such as 48h. It counts back from the newest moment in the archive
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        /// How much to keep, such as 90min, 48h or 30d. It counts back from the newest moment in the archive
+        #[arg(long, value_name = "TIME", value_parser = duration)]
         keep: Duration,
     },
 }
@@ -87,8 +87,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
             block_on(list_windows(&Place::new(&place)?, timeline.as_deref()))
         }
         Order::Status { place, timeline, max_lag, metrics } => {
-            let archive = (&Place::new(&place)?, timeline.as_deref());
-            block_on(check_lag(archive, max_lag, metrics.as_deref()))
+            block_on(check_lag((&place, timeline.as_deref()), max_lag, metrics.as_deref()))
         }
         Order::Prune { place, keep } => block_on(prune(&Place::new(&place)?, keep)),
     }
@@ -129,7 +128,8 @@ async fn list_windows(place: &Place, only: Option<&str>) -> anyhow::Result<()> {
         };
         let rows = timeline.windows().into_iter().map(row);
         table::print(["FROM", "TO", "FIRST SLOT", "LAST SLOT"], rows)?;
-        is_sound &= say_lag(&timeline, now)?.is_some() && timeline.faults.is_empty();
+        let lag = say_lag(&timeline, timeline.written_ms().await?, now)?;
+        is_sound &= lag.is_some() && timeline.complaints().is_empty();
     }
     ensure!(is_sound, "{NOT_SOUND}");
     Ok(())
@@ -137,21 +137,29 @@ async fn list_windows(place: &Place, only: Option<&str>) -> anyhow::Result<()> {
 
 /// Another cluster's timeline must not make this one look well, so it goes by one alone.
 async fn check_lag(
-    (place, name): (&Place, Option<&str>),
+    (place, name): (&str, Option<&str>),
     max_lag: Option<Duration>,
     metrics: Option<&Path>,
 ) -> anyhow::Result<()> {
-    let (now, timeline) = (now_ms()?, Timeline::choose(place, name, Extent::Newest).await);
+    let now = now_ms()?;
+    let read = async {
+        let timeline = Timeline::choose(&Place::new(place)?, name, Extent::Newest).await?;
+        let written_ms = timeline.written_ms().await?;
+        anyhow::Ok((timeline, written_ms))
+    };
+    let read = read.await;
     if let Some(file) = metrics {
-        write_metrics(file, timeline.as_ref().ok())?;
+        let (newest_ms, damaged) =
+            read.as_ref().map_or((None, 0), |it| (it.1, it.0.complaints().len()));
+        write_metrics(file, (place, name), newest_ms.unwrap_or_default(), damaged)?;
     }
-    let timeline = timeline?;
-    let lag = say_lag(&timeline, now)?;
+    let (timeline, written_ms) = read?;
+    let lag = say_lag(&timeline, written_ms, now)?;
     ensure!(
         lag.zip(max_lag).is_none_or(|(lag, most)| lag <= most),
         "the archive is late; see whether `gridlog archive run` runs for every shard, and what it prints"
     );
-    ensure!(lag.is_some() && timeline.faults.is_empty(), "{NOT_SOUND}");
+    ensure!(lag.is_some() && timeline.complaints().is_empty(), "{NOT_SOUND}");
     Ok(())
 }
 
@@ -160,9 +168,13 @@ fn now_ms() -> anyhow::Result<u64> {
     Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64)
 }
 
-fn say_lag(timeline: &Timeline, now_ms: u64) -> anyhow::Result<Option<Duration>> {
-    timeline.faults.iter().for_each(|fault| eprintln!("warning: {fault}"));
-    let lag = timeline.newest_ms().map(|it| Duration::from_millis(now_ms.saturating_sub(it)));
+fn say_lag(
+    timeline: &Timeline,
+    written_ms: Option<u64>,
+    now_ms: u64,
+) -> anyhow::Result<Option<Duration>> {
+    timeline.complaints().iter().for_each(|it| eprintln!("warning: {it}"));
+    let lag = written_ms.map(|it| Duration::from_millis(now_ms.saturating_sub(it)));
     match lag {
         Some(lag) => say!("the newest moment is {:.1} s old", lag.as_secs_f64())?,
         None => say!("no moment can be restored yet; every shard needs a base from `archive run`")?,
@@ -172,16 +184,27 @@ fn say_lag(timeline: &Timeline, now_ms: u64) -> anyhow::Result<Option<Duration>>
 
 /// The file has a time and not a lag, so the alert fires too if nobody writes it any more. A timeline
 /// that cannot be read has the time 0.
-fn write_metrics(file: &Path, timeline: Option<&Timeline>) -> anyhow::Result<()> {
-    let newest_seconds = timeline.and_then(Timeline::newest_ms).unwrap_or_default() as f64 / 1e3;
+fn write_metrics(
+    file: &Path,
+    (place, timeline): (&str, Option<&str>),
+    newest_ms: u64,
+    damaged: usize,
+) -> anyhow::Result<()> {
+    let label = |name: &str, value: &str| {
+        let value = value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+        format!("{name}=\"{value}\"")
+    };
+    // Without labels, node_exporter would keep only one of two archives' files.
+    let labels = [Some(label("place", place)), timeline.map(|it| label("timeline", it))];
+    let (labels, newest_seconds) =
+        (Vec::from_iter(labels.into_iter().flatten()).join(","), newest_ms as f64 / 1e3);
     let text = format!(
         "# HELP gridlog_archive_newest_seconds The newest moment that can be restored, since 1970\n\
          # TYPE gridlog_archive_newest_seconds gauge\n\
-         gridlog_archive_newest_seconds {newest_seconds}\n\
-         # HELP gridlog_archive_damaged_objects Recent bases and records that cannot be used\n\
+         gridlog_archive_newest_seconds{{{labels}}} {newest_seconds}\n\
+         # HELP gridlog_archive_damaged_objects Recent objects that are missing or cannot be used\n\
          # TYPE gridlog_archive_damaged_objects gauge\n\
-         gridlog_archive_damaged_objects {}\n",
-        timeline.map_or(0, |it| it.faults.len())
+         gridlog_archive_damaged_objects{{{labels}}} {damaged}\n"
     );
     replace_metrics(file, &text)
 }
@@ -190,6 +213,9 @@ async fn prune(place: &Place, keep: Duration) -> anyhow::Result<()> {
     for name in Timeline::names_in(place).await? {
         let pruned = Timeline::read(place, &name, Extent::Whole).await?.prune(keep).await?;
         say!("timeline {name}: deleted {} objects, {}", pruned.objects, HumanBytes(pruned.bytes))?;
+        if let Some(oldest) = pruned.oldest_ms {
+            say!("the oldest moment is of {}", time(oldest))?;
+        }
     }
     Ok(())
 }

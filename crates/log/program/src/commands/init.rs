@@ -8,7 +8,7 @@ use gridlog_cluster::{
 use gridlog_protocol::{Membership, Role};
 
 use super::restore::{Backup, Overrides, Use};
-use crate::common::{block_on, say};
+use crate::common::{ConfigPath, block_on, say};
 use crate::machines::Machines;
 use crate::moment::Moment;
 use crate::{naming, table};
@@ -57,7 +57,7 @@ pub struct Args {
     layout: Layout,
 }
 
-pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
+pub fn run(mut args: Args, own: &ConfigPath, machines: &Machines) -> anyhow::Result<()> {
     if args.restore.is_none() {
         args.layout.machine.get_or_insert(machines.default_id());
     }
@@ -88,7 +88,7 @@ pub fn run(mut args: Args, machines: &Machines) -> anyhow::Result<()> {
     match &args.restore {
         None => plan(&args.layout)?.save(&args.output)?,
         Some(place) => block_on(async {
-            let backup = Backup::open(place, &args.moment, Use::Restore, machines).await?;
+            let backup = Backup::open(place, &args.moment, Use::Restore, own, machines).await?;
             // Only the hosts file says where sidecars run.
             let sidecars = args.layout.sidecars;
             let layout = Layout { sidecars, ..backup.layout(&args.layout, &args.overrides)? };

@@ -64,7 +64,7 @@ impl<C: Commands> Command<C> {
         let machines = &program.machines;
         match self {
             Command::Up(args) => up::run(args, config, machines),
-            Command::Init(args) => init::run(args, machines),
+            Command::Init(args) => init::run(args, config, machines),
             Command::Certs(args) => certs::run(args, config),
             Command::Format(args) => node::format(args, config),
             Command::Node(args) => node::run(args, config, machines),

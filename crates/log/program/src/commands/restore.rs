@@ -1,5 +1,6 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use gridlog_backup::archive::{Timeline, When};
@@ -9,6 +10,7 @@ use gridlog_backup::{
 };
 use gridlog_cluster::{CONFIG_FILE, Config, Layout, LocalCluster};
 use gridlog_protocol::{Generation, Member};
+use indicatif::HumanDuration;
 
 use super::backup::{progress, scratch_folder, warn_if_uneven};
 use super::host::members_on;
@@ -100,8 +102,8 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
     block_on(async {
         let purpose = if args.check { Use::Check } else { Use::Restore };
         let mut backup = match &args.data {
-            Some(_) => Backup::open_for_host(&args.from, &config.load()?, machines).await?,
-            None => Backup::open(&args.from, &args.moment, purpose, machines).await?,
+            Some(_) => Backup::open_for_host(&args.from, config, machines).await?,
+            None => Backup::open(&args.from, &args.moment, purpose, config, machines).await?,
         };
         let manifest = &mut backup.manifest;
         if let Some(seconds) = args.session_ttl {
@@ -125,14 +127,20 @@ impl Backup {
         place: &str,
         moment: &Moment,
         purpose: Use,
+        config: &ConfigPath,
         machines: &Machines,
     ) -> anyhow::Result<Backup> {
         let (place, machines) = (Place::new(place)?, machines.clone());
-        let manifest = moment.find(&place, purpose == Use::Restore).await?;
+        let own = Config::load(config.path()).ok().and_then(|it| config.with_holder(it).ok());
+        let manifest = moment.find_beside(&place, purpose == Use::Restore, own).await?;
         if moment.at.is_some() {
             let (slot, time) = (manifest.slot, time(manifest.taken_ms));
+            let taken = UNIX_EPOCH + Duration::from_millis(manifest.taken_ms);
+            let age = Duration::from_secs(taken.elapsed().unwrap_or_default().as_secs());
             eprintln!(
-                "Slot {slot} is of {time}. A cluster that is restored from it lacks all later writes."
+                "Slot {slot} is of {time}, which is {} ago. A cluster that is restored from it lacks \
+                 all later writes.",
+                HumanDuration(age)
             );
         }
         Ok(Backup { manifest, place, machines })
@@ -141,13 +149,16 @@ impl Backup {
     /// Opens what `config` was made for. Its slot is the same on every host, however an archive has grown.
     async fn open_for_host(
         place: &str,
-        config: &Config,
+        path: &ConfigPath,
         machines: &Machines,
     ) -> anyhow::Result<Backup> {
+        let config = path.load()?;
         let restored = config.restored.as_ref();
         let timeline = restored.and_then(|it| Timeline::named_by(&it.backup)).map(String::from);
         let at = restored.filter(|_| timeline.is_some()).map(|it| When::Slot(it.slot));
-        Backup::open(place, &Moment { at, timeline }, Use::Restore, machines).await
+        // `init` has refused an unproven slot, unless the operator accepted it.
+        let moment = Moment { at, timeline, unproven: true };
+        Backup::open(place, &moment, Use::Restore, path, machines).await
     }
 
     /// The layout of the new cluster, which is the original's wherever `flags` leave it open.
