@@ -257,13 +257,3 @@ impl<S: Source> Follower<'_, S> {
         bases.any(|base| listed.reach(base) >= slot && has_epochs(base))
     }
 }
-
-impl Timeline {
-    async fn of_shard(
-        place: &crate::Place,
-        name: &str,
-        _: gridlog_protocol::ShardId,
-    ) -> Result<Timeline, Error> {
-        Timeline::read(place, name, super::Extent::Newest).await
-    }
-}
