@@ -14,7 +14,8 @@ use crate::{Error, Source};
 #[derive(Clone, Copy, PartialEq)]
 struct Stage {
     epoch: Epoch,
-    chunks_imported: u64,
+    /// Each of these only grows. Replicas of format 6 may count only the first.
+    counts: [u64; 3],
     has_saved: bool,
 }
 
@@ -51,8 +52,9 @@ async fn stage_at(
     node: NodeId,
 ) -> Option<(NodeId, Stage)> {
     let status = source.status(membership, node).await.ok()?;
-    let chunks = status.counts.get(<&str>::from(Note::MigrationChunksImported));
+    let notes =
+        [Note::MigrationChunksImported, Note::MigrationBytesFetched, Note::MigrationBytesSaved];
+    let counts = notes.map(|it| status.counts.get(<&str>::from(it)).copied().unwrap_or_default());
     let has_saved = status.replica?.durable >= membership.since;
-    let (epoch, chunks_imported) = (status.epoch, chunks.copied().unwrap_or_default());
-    Some((node, Stage { epoch, chunks_imported, has_saved }))
+    Some((node, Stage { epoch: status.epoch, counts, has_saved }))
 }

@@ -47,3 +47,36 @@ impl Repeater {
         select(pin!(attempt()), pin!(repeats)).await.factor_first().0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+    use crate::archive::tests::Replicas;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// The attempts take these many seconds in turn. Gives how many were made, and the seconds that all took.
+    async fn send(repeater: &Repeater, seconds: &[u32]) -> (usize, u64) {
+        let (attempts, began) = (Cell::new(0), Instant::now());
+        let request = async || sleep(seconds[attempts.replace(attempts.get() + 1)] * SECOND).await;
+        repeater.send(&Replicas::of(1), request).await;
+        (attempts.get(), began.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lost_request_is_sent_again_and_so_is_a_lost_repeat() {
+        let repeater = &Repeater::new(SECOND);
+        assert_eq!(send(repeater, &[0]).await, (1, 0));
+        assert_eq!(send(repeater, &[600, 0]).await, (2, 1));
+        assert_eq!(send(repeater, &[600, 600, 0]).await, (3, 2));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_store_gets_the_time_that_it_needs_and_then_no_repeats() {
+        let repeater = &Repeater::new(SECOND);
+        assert_eq!(send(repeater, &[20; 10]).await.1, 20);
+        assert_eq!(send(repeater, &[30]).await, (1, 30));
+    }
+}

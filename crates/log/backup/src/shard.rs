@@ -406,6 +406,10 @@ impl<'a, S: Source> Copier<'a, S> {
             self.on_advance();
             it.hash.update(&chunk);
             it.offset += chunk.len() as u64;
+            if it.part.is_empty() {
+                let rest = file.bytes.saturating_sub(it.offset) as usize;
+                it.part.reserve_exact(PART_BYTES.min(chunk.len() + rest));
+            }
             it.part.extend_from_slice(&chunk);
             if it.part.len() >= PART_BYTES || it.offset >= file.bytes {
                 let renewal = Question::Hold { snapshots: true };

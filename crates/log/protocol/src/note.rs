@@ -83,6 +83,9 @@ pub enum Note {
     MigrationChunksExported,
     #[strum(serialize = "parcels_unpacked")]
     MigrationChunksImported,
+    /// The bytes of arriving partitions that have been fetched, and that have been written to a checkpoint.
+    MigrationBytesFetched,
+    MigrationBytesSaved,
     VacantStarts,
     // Unbatcher
     RepliesSent,

@@ -266,6 +266,9 @@ pub struct Saved {
     pub scrubs: u64,
     /// How often damage has been found since then, other than by a load.
     pub damaged_files: u64,
+    /// How much has been written since then by checkpoints that a move waits for. One that begins again counts
+    /// only once it has come further than before.
+    pub migration_bytes: u64,
 }
 
 /// Why bytes of a state transfer could not be stored.

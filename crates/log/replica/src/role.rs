@@ -661,6 +661,8 @@ impl Replica {
             cx.note_many(Note::Checkpoints, saved.checkpoints - self.saved.checkpoints);
             cx.note_many(Note::CheckpointsVerified, saved.scrubs - self.saved.scrubs);
             cx.note_many(Note::DamagedFilesFound, saved.damaged_files - self.saved.damaged_files);
+            let migration_bytes = saved.migration_bytes - self.saved.migration_bytes;
+            cx.note_many(Note::MigrationBytesSaved, migration_bytes);
             if self.saved.manifest_slot < self.pending_imports.began
                 && self.pending_imports.began <= saved.manifest_slot
                 || saved.durable < self.saved.durable

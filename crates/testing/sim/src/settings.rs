@@ -75,6 +75,7 @@ pub fn draw_tuning(env: &mut Env) -> Tuning {
     let mut any = || pick(rng, [usual, usual, usual, tiny, large]);
     Tuning {
         journal_floor_bytes: any().journal_floor_bytes,
+        outlasts_archiver_outages: usual.outlasts_archiver_outages,
         quick_replay_bytes: large.quick_replay_bytes,
         busy_partition_bytes: usual.busy_partition_bytes,
         segment_bytes: any().segment_bytes,

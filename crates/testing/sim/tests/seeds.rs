@@ -118,8 +118,15 @@ fn any_slot_of_an_archive_restores_to_the_state_that_the_cluster_had() {
     assert!(campaign.failed.is_empty(), "{campaign}");
     for what in [
         "archive_gaps",
+        "archive_lag_reported",
+        "archive_lags_checked",
+        "archive_losses_noticed",
         "archive_objects_pruned",
+        "archive_slow_pages",
         "archive_store_failures",
+        "archive_times_found",
+        "archive_times_refused",
+        "archive_writes_lost",
         "archivers_killed",
         "archives_restored_in_a_move",
         "archives_with_gaps",

@@ -30,7 +30,7 @@ use crate::{Error, Manifest, Place, Plan, Source};
 /// The first format in which every replica can decode a follower's question.
 pub(super) const FIRST_FORMAT: LogFormat = LogFormat::V6;
 /// How much of the journal, of all shards together, may be on its way from the replicas to the store.
-const JOURNAL_MEMORY_BYTES: usize = 64 << 20;
+const JOURNAL_MEMORY_BYTES: usize = 48 << 20;
 /// Each copy of a base holds a part in memory.
 const COPIES_AT_ONCE: usize = 4;
 /// An object in each timeline that is never written again. See [`identify`].

@@ -26,7 +26,7 @@ pub(crate) mod proof;
 mod prune;
 pub(crate) mod segment;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod timeline;
 
 pub use archiver::{Event, Pace, Task, run, run_from};

@@ -1,5 +1,7 @@
 //! An archiver beside a model of one shard's replicas, in simulated time.
 
+mod keeping_up;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,7 +27,7 @@ const SECONDS: u64 = 40;
 const AGREED: StateHash = StateHash { slot: Slot(1), log: 1, state: 1 };
 
 /// Their log gains a slot each second. They never get round to offering their files, so no base is finished.
-struct Replicas {
+pub(crate) struct Replicas {
     log: LogId,
     began: Instant,
     /// The first replica that is asked for this slot's successor has lost its journal from then on.
@@ -36,7 +38,7 @@ struct Replicas {
 }
 
 impl Replicas {
-    fn of(log: u64) -> Replicas {
+    pub fn of(log: u64) -> Replicas {
         let (rebuilt, held) = Default::default();
         Replicas { log: LogId(log), began: Instant::now(), rebuilt_at: Slot::MAX, rebuilt, held }
     }

@@ -51,6 +51,9 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     counted_at_start: u64,
     /// The last step saved a busy partition, so the next is the checkpoint's.
     has_saved_busy: bool,
+    /// What [`Saved::migration_bytes`](crate::Saved::migration_bytes) was when the last checkpoint ended, and
+    /// what the present one has written.
+    migration_bytes: (u64, u64),
     incoming: Option<(Ticket, Incoming<F>)>,
     preloader: Preloader<S>,
     pub release: Release,
@@ -92,6 +95,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             busy: BusyPartitions::default(),
             counted_at_start: 0,
             has_saved_busy: false,
+            migration_bytes: (0, 0),
             incoming: None,
             preloader: Preloader::new(),
             release: Release::default(),
@@ -327,7 +331,13 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         };
         let stride = if haste == Haste::Utmost { Stride::LONG } else { Stride::SHORT };
         self.journal_writer.files.set_stride(stride);
+        let is_for_move = checkpoint.saves_arrivals(&self.journal_writer);
         let pace: Pace = &mut |bytes| {
+            if is_for_move {
+                let (before, written) = &mut self.migration_bytes;
+                *written += bytes;
+                self.journal_writer.migration_bytes.fetch_max(*before + *written, Relaxed);
+            }
             // A gap in the journal blocks trimming of the log, and may open while a file is
             // written.
             pace(bytes, if self.journal_writer.has_lapsed() { Haste::Utmost } else { haste })
@@ -336,6 +346,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         match checkpoint.step(&self.lanes, &self.journal_writer, pace) {
             Ok(()) if checkpoint.is_done() => {
                 self.outdated.clear();
+                self.migration_bytes.0 = self.journal_writer.migration_bytes.load(Relaxed);
                 self.busy.on_checkpointed(self.counted_at_start);
             }
             Ok(()) => self.checkpoint = Some(checkpoint),
@@ -458,7 +469,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let (lanes, journal_writer) = (&*self.lanes, &*self.journal_writer);
         let survey = lanes.survey(journal_writer.manifest_slot())?;
         self.earlier_replay_bytes = std::mem::take(&mut self.replay_bytes);
-        self.counted_at_start = self.busy.total_bytes();
+        (self.counted_at_start, self.migration_bytes.1) = (self.busy.total_bytes(), 0);
         if !journal_writer.spoiled.load(Relaxed) {
             return Some(Checkpoint::plan(lanes, journal_writer, survey, self.outdated.clone()));
         }

@@ -153,6 +153,11 @@ impl Checkpoint {
         self.is_repair
     }
 
+    /// Whether partitions have moved here that no earlier checkpoint has.
+    pub fn saves_arrivals<F: Fs>(&self, journal_writer: &JournalWriter<F>) -> bool {
+        journal_writer.manifest_slot() < self.global.gained_at()
+    }
+
     /// If it `can_wait`, it need not outpace the journal.
     pub fn haste<F: Fs>(
         &self,
@@ -166,7 +171,7 @@ impl Checkpoint {
         let could_pass_limit =
             is_bulky && self.state_bytes + next > journal_writer.tuning.state_limit_bytes;
         // The log also cannot be trimmed until partitions that migrated here have been saved.
-        if could_pass_limit || journal_writer.manifest_slot() < self.global.gained_at() {
+        if could_pass_limit || self.saves_arrivals(journal_writer) {
             return Ok(Haste::Utmost);
         }
         if can_wait && !self.is_late && !self.is_repair {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridlog_protocol::timeouts::MIGRATION_REQUEST;
 use gridlog_protocol::wire::migration::{Label, Migration, Wanted};
-use gridlog_protocol::{Context, Epoch, Mark, NodeId, Ticket, Time};
+use gridlog_protocol::{Context, Epoch, Mark, NodeId, Note, Ticket, Time};
 
 use super::send;
 
@@ -77,6 +77,7 @@ impl Fetch {
         }
         reading.bytes.reserve_exact((label.bytes - offset) as usize);
         reading.bytes.extend_from_slice(&bytes);
+        cx.note_many(Note::MigrationBytesFetched, bytes.len() as u64);
         self.advanced = cx.now;
         self.pull(cx);
         self.reading.take_if(|it| it.bytes.len() as u64 >= label.bytes).map(|it| (label, it.bytes))

@@ -41,6 +41,8 @@ pub struct Shard {
     pub answers_fetches: bool,
     /// What the replicas have sent to the other roles, and to which node.
     pub outbox: Vec<(NodeId, Message)>,
+    /// The last answer to an operator's question.
+    pub answer: Option<wire::catch_up::Answer>,
     /// The replicas that have sent anything to an unbatcher.
     pub repliers: BTreeSet<NodeId>,
     announced: Slot,
@@ -111,6 +113,7 @@ impl Shard {
             tamper_from: None,
             answers_fetches: true,
             outbox: Vec::new(),
+            answer: None,
             repliers: BTreeSet::new(),
             announced: Slot(0),
             network: VecDeque::new(),
@@ -209,7 +212,7 @@ impl Shard {
         self.network.push_back((HUB, NodeId(index as u32), Message::Replica(message)));
     }
 
-    /// Asks a question as an operator does, and drops the answer.
+    /// Asks a question as an operator does.
     pub fn ask(&mut self, index: usize, question: wire::catch_up::Question) {
         let host = &mut self.nodes[index].process.as_mut().expect("the node is up").host;
         let (conn, order) = (ConnId(1), wire::frontend::Admin::AskReplica(question));
@@ -223,6 +226,11 @@ impl Shard {
             self.log.churn(1);
             self.tick();
         }
+    }
+
+    /// Lets time pass in which nothing runs.
+    pub fn skip(&mut self, span: Duration) {
+        self.now = self.now + span;
     }
 
     pub fn run_for(&mut self, span: Duration) {
@@ -369,6 +377,13 @@ impl Shard {
         for effect in std::mem::take(&mut host.cx.effects) {
             match effect {
                 Effect::Send(to, sent) => self.network.push_back((host.cx.me, to, sent.message)),
+                Effect::Answer(_, bytes) => {
+                    if let Ok(wire::frontend::Response::ReplicaAnswer { answer, .. }) =
+                        codec::decode(&bytes)
+                    {
+                        self.answer = Some(answer);
+                    }
+                }
                 Effect::Replica => jobs.push_back(host.take_job()),
                 _ => {}
             }

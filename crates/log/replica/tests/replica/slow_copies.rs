@@ -278,3 +278,25 @@ fn a_replica_whose_only_source_dies_in_a_chunk_turns_to_its_peer_once_the_move_h
     }
     assert_within(&mut shard, 20, has_imported);
 }
+
+/// A backup goes by these counts while it waits for a move.
+#[test]
+fn a_slow_move_shows_its_progress_within_a_chunk_and_within_a_checkpoint() {
+    let mut shard = moving(1);
+    shard.link_rate = Some(MEGABYTE);
+    let mut fetched = 0;
+    while !has_imported(&shard) {
+        shard.run_for(2 * SECOND);
+        let before = std::mem::replace(&mut fetched, shard.count(1, Note::MigrationBytesFetched));
+        assert!(fetched > before || has_imported(&shard));
+        shard.nodes[1].checkpoints = false;
+    }
+    shard.run_until(|shard| shard.count(1, Note::MigrationBytesFetched) >= STATE_BYTES as u64);
+    shard.run_for(SECOND);
+    shard.nodes[1].checkpoints = true;
+    shard.tick();
+    shard.nodes[1].checkpoints = false;
+    shard.run_for(SECOND);
+    assert!(shard.count(1, Note::MigrationBytesSaved) > 0);
+    assert_eq!(shard.count(1, Note::Checkpoints), 0);
+}

@@ -220,6 +220,11 @@ impl Log {
         shard.expect("a replica has a shard")
     }
 
+    /// When a chosen slot was given out, by its leader's clock. A change of membership has no time.
+    pub fn wall_ms_at(&self, slot: Slot) -> Option<u64> {
+        Some(self.decided[slot.0 as usize - 1].1.stamp.wall_ms).filter(|&ms| ms > 0)
+    }
+
     /// What acceptors have written down for this slot and ballot.
     pub fn proposal(&self, slot: Slot, ballot: Ballot) -> Option<&Value> {
         self.proposals.get(&(slot, ballot)).map(|it| &it.value)

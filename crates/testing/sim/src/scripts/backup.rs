@@ -64,7 +64,7 @@ pub async fn run(io: Io) -> Verdict {
 async fn take(io: &Io, outdated: Option<Arc<Membership>>) -> Result<bool, crate::Violation> {
     let begin = |env: &mut Env| (env.rng.random(), config(env), env.oracle.history.seen());
     let (id, config, acknowledged) = io.env(begin).await;
-    let source = Simulated { io, outdated };
+    let source = Simulated { io, outdated, links: Links::default() };
     let (place, progress) = (Place::in_memory(), &ProgressBar::hidden());
     let (began, patience) = (SystemTime::UNIX_EPOCH, STALL_TIMEOUT);
     let plan = Plan { id, began, config: &config, place: &place, patience, progress };
@@ -110,10 +110,35 @@ pub(super) struct Simulated<'a> {
     pub io: &'a Io,
     /// What the backup is told whenever it asks for the membership, if not what some node says.
     pub outdated: Option<Arc<Membership>>,
+    pub links: Links,
+}
+
+/// What delays the answers to an archiver, beyond the weather.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Links {
+    pub round_trip: Duration,
+    /// How long a page takes from the first replica of a shard that has others.
+    pub slow_page: Duration,
+}
+
+impl Simulated<'_> {
+    async fn delay(&self, replica: NodeId, answer: &Answer) {
+        let is_slow = move |env: &mut Env| {
+            let membership = env.oracle.log.membership();
+            let shard = membership.nodes.get(&replica).and_then(|it| it.shard);
+            let all = Vec::from_iter(shard.into_iter().flat_map(|it| membership.replicas_of(it)));
+            all.len() > 1 && all[0] == replica
+        };
+        self.io.sleep(self.links.round_trip).await;
+        if matches!(answer, Answer::Slots { .. }) && self.io.env(is_slow).await {
+            self.io.count("archive_slow_pages", (!self.links.slow_page.is_zero()).into());
+            self.io.sleep(self.links.slow_page).await;
+        }
+    }
 }
 
 impl Source for Simulated<'_> {
-    type Connection = Line;
+    type Connection = (NodeId, Line);
 
     fn reader(&self) -> &impl Reader {
         self.io
@@ -147,23 +172,31 @@ impl Source for Simulated<'_> {
         }
     }
 
-    async fn connect(&self, _: &Membership, replica: NodeId) -> Result<Line, admin::Error> {
-        Ok(Line::open(self.io, replica).await)
+    async fn connect(
+        &self,
+        _: &Membership,
+        replica: NodeId,
+    ) -> Result<Self::Connection, admin::Error> {
+        Ok((replica, Line::open(self.io, replica).await))
     }
 
     async fn ask(
         &self,
-        replica: &mut Line,
+        (node, replica): &mut Self::Connection,
         question: Question,
         _: Duration,
     ) -> Result<Answer, admin::Error> {
         if self.io.env(|env| env.rng.random_bool(env.scenario.slow_upload_chance)).await {
             self.io.idle(SLOW_UPLOAD).await;
         }
+        let is_follow = matches!(question, Question::Follow { .. });
         match line::decode(&replica.order(Admin::AskReplica(question)).await?) {
             Response::ReplicaAnswer { answer, .. } => {
                 self.io.count("backup_chunks", matches!(answer, Answer::Chunk(_)).into());
                 self.io.count("backup_files_replaced", matches!(answer, Answer::Replaced).into());
+                if is_follow {
+                    self.delay(*node, &answer).await;
+                }
                 Ok(answer)
             }
             Response::Done { .. } => Err(admin::Error::Unexpected),

@@ -1,8 +1,11 @@
-//! A bucket in memory that begins to fail at a chosen request.
+//! A bucket in memory that begins to fail at a chosen request, loses writes, or keeps them waiting.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::future::poll_fn;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::task::{Poll, Waker};
 
 use futures_util::stream::{self, BoxStream, StreamExt};
 use object_store::memory::InMemory;
@@ -17,11 +20,54 @@ use object_store::{
 pub struct FlakyStore {
     objects: Arc<InMemory>,
     requests_left: Arc<AtomicI64>,
+    writes: Arc<Mutex<Writes>>,
+}
+
+#[derive(Debug, Default)]
+struct Writes {
+    /// One write in this many is never answered, unless it repeats one that was lost.
+    lost_one_in: Option<u64>,
+    count: u64,
+    lost: BTreeSet<Path>,
+    /// While there is this list, writes wait.
+    waiting: Option<Vec<Waker>>,
 }
 
 impl FlakyStore {
     pub fn new(objects: &Arc<InMemory>) -> FlakyStore {
-        FlakyStore { objects: objects.clone(), requests_left: Arc::new(i64::MAX.into()) }
+        let (requests_left, writes) = (Arc::new(i64::MAX.into()), Arc::default());
+        FlakyStore { objects: objects.clone(), requests_left, writes }
+    }
+
+    pub fn lose_writes(&self, one_in: Option<u64>) {
+        self.writes.lock().unwrap().lost_one_in = one_in;
+    }
+
+    pub fn lost_writes(&self) -> u64 {
+        self.writes.lock().unwrap().lost.len() as u64
+    }
+
+    /// Keeps writes waiting, or lets those that wait go on.
+    pub fn stall(&self, is_stalled: bool) {
+        let waiting = is_stalled.then(Vec::new);
+        let before = std::mem::replace(&mut self.writes.lock().unwrap().waiting, waiting);
+        before.into_iter().flatten().for_each(Waker::wake);
+    }
+
+    /// Waits out a stall. If the write is then lost, it says whether that happens on the way back.
+    async fn carry_write(&self, at: &Path) -> Option<bool> {
+        poll_fn(|cx| {
+            let writes = &mut *self.writes.lock().unwrap();
+            if let Some(waiting) = &mut writes.waiting {
+                waiting.push(cx.waker().clone());
+                return Poll::Pending;
+            }
+            writes.count += 1;
+            let is_due = writes.lost_one_in.is_some_and(|it| writes.count.is_multiple_of(it));
+            let is_lost = is_due && writes.lost.insert(at.clone());
+            Poll::Ready(is_lost.then(|| writes.lost.len().is_multiple_of(2)))
+        })
+        .await
     }
 
     pub fn fail_after(&self, requests: i64) {
@@ -45,6 +91,12 @@ impl std::fmt::Display for FlakyStore {
 #[async_trait::async_trait]
 impl ObjectStore for FlakyStore {
     async fn put_opts(&self, at: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        if let Some(takes_effect) = self.carry_write(at).await {
+            if takes_effect {
+                _ = self.objects.put_opts(at, bytes, how).await;
+            }
+            return std::future::pending().await;
+        }
         match self.admit() {
             (false, Err(down)) => Err(down),
             (_, answer) => answer.and(self.objects.put_opts(at, bytes, how).await),
