@@ -185,14 +185,10 @@ impl Timeline {
         move |hash| hash.slot <= reach && self.is_replayed(base, hash)
     }
 
-    /// Whether a replay of `base` that passes the hash's slot has all that the hash covers.
+    /// Whether a replay of `base` has all its partitions at the hash's slot, once it gets there.
     fn is_replayed(&self, base: &Base, hash: &StateHash) -> bool {
         let mut files = self.manifests[&base.folder].shards[0].files.iter();
-        // A replica's hash covers the partitions that it follows, and a replay lacks those.
-        files.all(|file| file.info.slot < hash.slot)
-            && self.objects.epoch_at(hash.slot).is_some_and(|(epoch, placement)| {
-                epoch >= base.epoch && !placement.followers().contains(&base.shard)
-            })
+        files.all(|file| file.info.slot < hash.slot) && self.objects.epochs[&base.epoch].0 <= hash.slot
     }
 
     /// Looks in some of `segments`, which include the first few and the last. No replay passes a damaged

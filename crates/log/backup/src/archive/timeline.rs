@@ -129,7 +129,7 @@ impl Timeline {
     }
 
     /// Lists one shard's newest base and the journal since. It reads no segment, and judges nothing.
-    pub(super) async fn of_shard(place: &Place, name: &str, shard: ShardId) -> Result<Self, Error> {
+    pub async fn of_shard(place: &Place, name: &str, shard: ShardId) -> Result<Self, Error> {
         let scope = Scope { extent: Extent::Newest, bases: 1, shard: Some(shard) };
         Timeline::list(place, name, scope).await
     }

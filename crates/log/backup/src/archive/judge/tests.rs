@@ -299,7 +299,7 @@ async fn a_restore_lists_two_bases_of_a_shard_and_only_the_journal_since() {
 }
 
 #[tokio::test]
-async fn a_state_hash_is_compared_unless_its_shard_was_following_a_partition() {
+async fn a_state_hash_is_compared_during_a_move_too_since_it_leaves_out_what_is_followed() {
     let mut archive = Archive::of(2, 2);
     archive.membership.placement.map.pinned.insert(PartitionId(1), ShardId(0));
     for shard in [0, 1] {
@@ -315,7 +315,7 @@ async fn a_state_hash_is_compared_unless_its_shard_was_following_a_partition() {
         archive.store(shard, 4, &values, Some(5)).await;
     }
     let timeline = archive.read().await;
-    for (slot, wanted) in [(3, [Some(3), Some(3)]), (5, [Some(5), Some(3)])] {
+    for (slot, wanted) in [(3, [Some(3), Some(3)]), (5, [Some(5), Some(5)])] {
         let copies = timeline.manifest(Slot(slot)).await.unwrap().shards;
         let hashed = copies.iter().map(|it| it.state_hash.map(|hash| hash.slot.0));
         assert_eq!(Vec::from_iter(hashed), wanted);
