@@ -15,18 +15,19 @@ use crate::{errors, escape, table};
 
 const VOLUMES_AT_ONCE: usize = 64;
 /// The title of each column, and the name of its metric.
-const COLUMNS: [(&str, &str); 6] = [
+const COLUMNS: [(&str, &str); 7] = [
     ("TRASH RECORDS", "trash_records"),
     ("TRASH BYTES", "trash_bytes"),
     ("TRASH AGE (s)", "trash_oldest_seconds"),
     ("DEAD FILES", "dead_files"),
     ("DEAD AGE (s)", "dead_oldest_seconds"),
     ("FLOOR (s)", "dead_floor_seconds"),
+    ("OVERWRITES", "dead_reports_overwrites"),
 ];
 
 /// Show the size and the age of each volume's trash and dead files
 ///
-/// A volume that has neither, and no floor, is left out. With TLS this is for administrators.
+/// OVERWRITES is 1 if the volume reports them. A volume whose figures are all 0 is left out. With TLS this is for administrators.
 #[derive(clap::Args)]
 pub struct Args {
     /// Also write the figures to this file, for Prometheus
@@ -53,7 +54,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         }
         replace_metrics(file, &text)?;
     }
-    let titles: [&str; 7] =
+    let titles: [&str; 8] =
         std::array::from_fn(|it| if it == 0 { "VOLUME" } else { COLUMNS[it - 1].0 });
     let rows = volumes.iter().map(|(volume, figures)| {
         std::array::from_fn(|it| {
@@ -63,7 +64,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     Ok(table::print(titles, rows)?)
 }
 
-async fn of_all_volumes(files: &Namespace) -> Result<Vec<(String, [u64; 6])>, Error> {
+async fn of_all_volumes(files: &Namespace) -> Result<Vec<(String, [u64; 7])>, Error> {
     let (mut names, mut has_more) = (Vec::<String>::new(), true);
     while has_more {
         let page;
@@ -84,8 +85,9 @@ async fn of_all_volumes(files: &Namespace) -> Result<Vec<(String, [u64; 6])>, Er
             sum(|it| it.dead_files),
             most(|it| it.oldest_dead_age_ms / 1000),
             most(|it| it.collection.map_or(0, |it| it.floor_s().into())),
+            most(|it| it.collection.is_some_and(|it| it.has_overwrites()).into()),
         ];
-        Ok::<_, Error>((figures != [0; 6]).then_some((name, figures)))
+        Ok::<_, Error>((figures != [0; 7]).then_some((name, figures)))
     };
     let all = stream::iter(names).map(of_volume).buffered(VOLUMES_AT_ONCE);
     Ok(all.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())

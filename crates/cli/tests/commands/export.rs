@@ -126,3 +126,45 @@ fn a_tenant_follows_renames_in_its_own_volume() {
     assert_eq!(rename("mv /v/z/job /v/a/job").status.code(), Some(1));
     shell.fail("--as shop export /", "denied");
 }
+
+#[test]
+fn a_listing_stays_a_tree_with_each_file_once_beside_uploads_and_new_directories() {
+    let shell = shell_with("--plain", &["/v/y", "/v/z/"]);
+    let mut export = shell.command("export /v").stdout(Stdio::piped()).spawn().unwrap();
+    let (mut out, mut listing) = (export.stdout.take().unwrap(), vec![0; 100]);
+    out.read_exact(&mut listing).unwrap();
+    let upload = format!("/v/m/filler-{:040}-upload", FILLERS * 3 / 4);
+    run_all(
+        &shell,
+        &[&format!("create {upload} --size 777"), "mv /v/y /v/z/old", "mkdir -p /v/y/part"],
+    );
+    while !String::from_utf8_lossy(&listing).contains("-upload") {
+        assert!(
+            (&mut out).take(50_000).read_to_end(&mut listing).unwrap() > 0,
+            "no upload is listed"
+        );
+    }
+    shell.run(&format!("mv {upload} /v/z/new"));
+    out.read_to_end(&mut listing).unwrap();
+    assert!(export.wait().unwrap().success());
+
+    assert_eq!(sorted(&listing).iter().filter(|it| it.starts_with("f 777 ")).count(), 1);
+    shell.write("list", listing);
+    shell.run("import list --into /copy");
+    assert_eq!(shell.run("find /copy/y -type f"), "/copy/y");
+}
+
+#[test]
+fn what_a_failed_export_has_written_is_refused_as_cut_off() {
+    let mut shell = shell_with("--plain", &[]);
+    let mut export = shell.command("export /v --timeout 1").stdout(Stdio::piped()).spawn().unwrap();
+    let mut listing = vec![0; 100];
+    export.stdout.as_mut().unwrap().read_exact(&mut listing).unwrap();
+    shell.end_up(rustix::process::Signal::TERM);
+    let Output { status, stdout, .. } = export.wait_with_output().unwrap();
+    assert!(!status.success());
+
+    shell.up("");
+    shell.write("list", [listing, stdout].concat());
+    shell.fail("import list --into /copy", "the listing is cut off");
+}

@@ -2,11 +2,13 @@
 
 mod authorities;
 mod bad_input;
+mod collect;
 mod export;
 mod files;
 mod harness;
 mod hosts;
 mod import;
+mod import_again;
 mod membership;
 mod old_backups;
 mod old_folders;

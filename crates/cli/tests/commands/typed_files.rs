@@ -121,6 +121,10 @@ fn a_listing_whose_columns_are_out_of_step_is_refused_and_a_name_with_numbers_is
             shell.fail(&format!("import list {flag} --into /v"), "1 seems to have more columns");
         }
     }
+    for top in ["755 60 0:0 1700000000.5", "4096 0 755 1700000000.5", "1700000000 755 0:0 4096"] {
+        shell.write("list", format!("d {top} \0f 0 644 0 5 file\0"));
+        shell.fail("import list --into /v", "1 seems to have its columns in another order");
+    }
     assert_eq!(shell.run("ls"), "");
 
     let names = ["1700000000 dump", "1700000000.5 dump", "2024 01 report", "1700000000.1234567890"];

@@ -47,6 +47,7 @@ use gridlog_protocol::{Generation, LogId, MachineMismatch, ShardId, Slot};
 
 pub use generations::{
     GenerationChoice, Grounds, Reservation, check_noted, latest_known_generation, link_records,
+    state_folder,
 };
 pub use manifest::{Manifest, Uneven};
 pub use nodes::{Placeholder, check_made_for, check_vacant, is_unfinished, restore};
@@ -174,6 +175,12 @@ pub enum Error {
          with the program that the cluster ran, or accept the new state with --ignore-state-hash"
     )]
     OtherState { shard: ShardId, slot: Slot },
+    #[error(
+        "{}\nNothing was restored, and no generation was used. Choose a later moment, or if those \
+         contents are still there or you accept their loss, add --assume-contents",
+        .0.iter().map(|it| it.escape_debug().to_string()).collect::<Vec<_>>().join("\n")
+    )]
+    ContentsInDoubt(Vec<String>),
     #[error(
         "this version of the state machine gives the commands of shard {0} other effects than they \
          had, or hashes its state in another way. Restore a backup that has no commands (see \"Moving \

@@ -1,21 +1,32 @@
 //! The commands with which a store learns of the files that have gone for good.
 
-use gridlog_metadata::api::{Collection, Op, Receipt};
+use std::time::Duration;
+
+use anyhow::ensure;
+use gridlog_client::{Cluster, Namespace};
+use gridlog_metadata::api::{Collection, DeadRow, Op, Receipt, partition_of};
 
 use super::Target;
-use crate::common::Timeout;
+use crate::commands::remains;
+use crate::common::{Timeout, eprintln, say};
+use crate::{errors, escape};
 
 #[derive(clap::Subcommand)]
 pub enum CollectCommand {
-    /// Make a volume report each file that goes for good from now on
+    /// Make a volume report each file that goes for good from now on, and show its settings
+    ///
+    /// A setting that is not given stays as it is.
     On {
         #[command(flatten)]
         target: Target,
         /// Also report the former data of each file that is given other data
         #[arg(long)]
         overwrites: bool,
+        /// Stop reporting that. A volume with a floor needs --floor too
+        #[arg(long, conflicts_with = "overwrites")]
+        no_overwrites: bool,
         /// Report nothing until it has been dead for this long, such as 48h. Until then `rollback` can
-        /// bring it back, and it takes memory [default: the floor that the volume has, or none]
+        /// bring it back, and it takes memory. 0s takes the floor away
         #[arg(long, value_name = "TIME", value_parser = floor_s)]
         floor: Option<u32>,
     },
@@ -53,13 +64,52 @@ fn floor_s(text: &str) -> Result<u32, &'static str> {
         .ok_or("give whole seconds with a unit, such as 48h")
 }
 
+/// Without a floor this is a variant that keeps the volume's, which another operator may just have raised.
+fn asked(has_overwrites: bool, floor_s: Option<u32>) -> Collection {
+    let with_floor = floor_s.map(|floor_s| Collection::WithFloor { has_overwrites, floor_s });
+    with_floor.unwrap_or(Collection::with_overwrites(has_overwrites))
+}
+
+/// Runs `collect on`. `overwrites` and `floor_s` are `None` if they are to stay as they are.
+pub async fn turn_on(
+    files: &Namespace,
+    cluster: &Cluster,
+    path: &str,
+    (overwrites, floor_s): (Option<bool>, Option<u32>),
+) -> anyhow::Result<()> {
+    let set = |overwrites| Op::CollectSet { path, collection: Some(asked(overwrites, floor_s)) };
+    let explain = |error| errors::about(error, set(false), cluster);
+    let present = async || {
+        let home = DeadRow { queue: partition_of(path), position: 0, id: 0 };
+        remains::page(files, path, home, 0).await.map(|it| it.collection).map_err(explain)
+    };
+    let (old, name) = (present().await?, escape::word(path));
+    let had_overwrites = old.is_some_and(Collection::has_overwrites);
+    let has_floor = old.is_some_and(|it| it.floor_s() > 0);
+    ensure!(
+        !(has_floor && had_overwrites && overwrites == Some(false) && floor_s.is_none()),
+        "{name} has a floor, which also keeps former data for a rollback; to stop that, give --floor too"
+    );
+    files.execute(set(overwrites.unwrap_or(had_overwrites))).await.map_err(explain)?;
+
+    let done = |error: anyhow::Error| error.context("it was done, but its result cannot be shown");
+    let Some(new) = present().await.map_err(done)? else { return Ok(()) };
+    let what = if new.has_overwrites() { "and overwrites" } else { "but no overwrites" };
+    let floor = humantime::format_duration(Duration::from_secs(new.floor_s().into()));
+    if new.floor_s() == 0 {
+        eprintln!(
+            "warning: without a --floor, a collector may erase contents that a restore would need, and a \
+             rollback can revive nothing"
+        );
+    }
+    say!("{name} reports dead files {what}, with a floor of {floor}").map_err(|it| done(it.into()))
+}
+
 impl CollectCommand {
     pub fn op(&self) -> (Op<'_>, &Timeout) {
         match *self {
-            CollectCommand::On { ref target, overwrites: has_overwrites, floor } => {
-                let with_floor =
-                    floor.map(|floor_s| Collection::WithFloor { has_overwrites, floor_s });
-                let collection = with_floor.or(Some(Collection::with_overwrites(has_overwrites)));
+            CollectCommand::On { ref target, overwrites, floor, .. } => {
+                let collection = Some(asked(overwrites, floor));
                 target.with(|path| Op::CollectSet { path, collection })
             }
             CollectCommand::Off { ref target, force: true } => {

@@ -413,6 +413,12 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
     let format = if let Command::Ls { format, .. } = command { format } else { Default::default() };
     with_client(timeout, &cluster, async |client| {
         let namespace = Namespace::from(client);
+        if let Command::Collect(CollectCommand::On { overwrites, no_overwrites, floor, .. }) =
+            command
+        {
+            let overwrites = (overwrites || no_overwrites).then_some(overwrites);
+            return collect::turn_on(&namespace, &cluster, op.path(), (overwrites, floor)).await;
+        }
         let explained = |op: Op<'_>, outcome: Result<Answer, Error>| {
             outcome.map_err(|error| errors::about(error, op, &cluster))
         };

@@ -1,7 +1,7 @@
 //! One import command: running it, and finding the entries that it did not create.
 
 use anyhow::{Context, bail};
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_client::routing::{ImportGroups, halves_of};
 use gridlog_client::{Error, Failure, Namespace};
@@ -9,13 +9,15 @@ use gridlog_metadata::api::{self, Answer, Imported, MAX_NUMBER, Op};
 use gridlog_metadata::{ImportBatch, ImportItem, NewEntry};
 use gridlog_protocol::codec;
 
-use super::dropped::Dropped;
+use super::destination::Destination;
+use super::dropped::{Dropped, Reason};
 use super::existing::reconcile;
 use super::listing::Extent;
+use super::notes::has_data;
 use crate::escape;
 
 /// How many entries are compared with the namespace at once.
-const STATS_IN_FLIGHT: usize = 512;
+pub const STATS_IN_FLIGHT: usize = 512;
 
 const VOLUME_OVERFLOWS: &str = "the volume's files would total 2^53 bytes, which no quota allows. \
     Take the largest (they are probably sparse) out of the listing and delete them from the volume";
@@ -37,22 +39,34 @@ pub struct Batch {
     /// It makes a directory with default attributes, which an earlier batch may have the real
     /// ones for. That happens only when a listing leaves a directory and comes back to it.
     pub must_follow: bool,
+    /// Whether it has a file with data.
+    pub has_data: bool,
 }
 
 impl Batch {
     pub fn new(volume: &str) -> Batch {
-        Batch { entries: ImportBatch::new(volume), origins: Vec::new(), must_follow: false }
+        let (entries, origins) = (ImportBatch::new(volume), Vec::new());
+        Batch { entries, origins, must_follow: false, has_data: false }
     }
 
     /// Returns false if the batch is full.
     pub fn push(&mut self, directory: &str, entry: NewEntry<'_>, origin: Origin) -> bool {
         let fits = self.entries.push(directory, entry);
         self.origins.extend(fits.then_some(origin));
+        self.has_data |= fits && has_data(entry);
         fits
     }
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    pub fn volume(&self) -> &str {
+        self.entries.op().path()
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = (&str, NewEntry<'_>)> {
+        entries_of(&self.entries)
     }
 
     /// How many entries no earlier batch has.
@@ -62,13 +76,17 @@ impl Batch {
 
     /// Returns how many entries it created. It goes on past those that can never be created, and
     /// fails on an error that an operator can remove, such as a quota.
-    pub async fn run(&self, namespace: &Namespace) -> anyhow::Result<u64> {
-        import_by_owner(namespace, &self.entries).await
+    pub async fn run(&self, to: &Destination) -> anyhow::Result<u64> {
+        if !to.withholds_any_of(self) {
+            return import_by_owner(to, &self.entries).await;
+        }
+        let rest = self.entries().filter(|&(directory, entry)| !to.withholds(directory, entry));
+        import_by_owner(to, &batch_of(self.volume(), rest)).await
     }
 
     /// Reconciles each listed entry with the namespace, once the batch has run, and returns those
     /// that are not there as listed.
-    pub async fn reconcile(&self, namespace: &Namespace) -> anyhow::Result<Vec<Dropped>> {
+    pub async fn reconcile(&self, to: &Destination) -> anyhow::Result<Vec<Dropped>> {
         let entries = entries_of(&self.entries).zip(&self.origins);
         let listed = entries.filter_map(|(entry, origin)| match *origin {
             Origin::Listed(extent) => Some((entry, extent)),
@@ -76,7 +94,9 @@ impl Batch {
         });
         stream::iter(listed)
             .map(|((directory, entry), extent)| {
-                reconcile(namespace, format!("{directory}/{}", entry.name), entry, extent)
+                let if_absent = to.withholds(directory, entry).then_some(Reason::MayHaveLeft);
+                let path = format!("{directory}/{}", entry.name);
+                reconcile(&to.namespace, path, entry, extent, if_absent)
             })
             .buffered(STATS_IN_FLIGHT)
             .try_filter_map(async |dropped| Ok(dropped))
@@ -87,25 +107,26 @@ impl Batch {
 
 /// In a split volume, each partition's entries go in a command of their own, all at once. Returns how
 /// many entries it created.
-async fn import_by_owner(namespace: &Namespace, batch: &ImportBatch) -> anyhow::Result<u64> {
-    let ImportGroups { first, groups } = namespace.routes().group_by_owner(batch);
+async fn import_by_owner(to: &Destination, batch: &ImportBatch) -> anyhow::Result<u64> {
+    let routes = to.namespace.routes();
+    let ImportGroups { first, groups } = routes.group_by_owner(batch);
     let mut created = 0;
-    for part in namespace.routes().cut_by_owner(&first) {
-        created += import_all(namespace, part).await?;
+    for part in routes.cut_by_owner(&first) {
+        created += import_all(to, part).await?;
     }
-    let groups = groups.into_iter().map(|group| import_all(namespace, group));
-    Ok(created + try_join_all(groups).await?.iter().sum::<u64>())
+    // Every answer is awaited, so that an error leaves no other command in doubt.
+    let outcomes = join_all(groups.into_iter().map(|group| import_all(to, group))).await;
+    Ok(created + outcomes.into_iter().sum::<anyhow::Result<u64>>()?)
 }
 
 /// Returns how many entries it created.
-async fn import_all(namespace: &Namespace, mut remaining: ImportBatch) -> anyhow::Result<u64> {
+async fn import_all(to: &Destination, mut remaining: ImportBatch) -> anyhow::Result<u64> {
     let mut total = 0;
     while !remaining.is_empty() {
-        let Some(Imported { created, skipped, stopped }) = import(namespace, &remaining).await?
-        else {
+        let Some(Imported { created, skipped, stopped }) = import(to, &remaining).await? else {
             // The attempt has added to the cached routes, so the halves are grouped afresh.
             for half in halves_of(&remaining) {
-                total += Box::pin(import_by_owner(namespace, &half)).await?;
+                total += Box::pin(import_by_owner(to, &half)).await?;
             }
             break;
         };
@@ -116,7 +137,9 @@ async fn import_all(namespace: &Namespace, mut remaining: ImportBatch) -> anyhow
         let path = escape::word(format!("{directory}/{}", entry.name));
         match error {
             api::Error::NotADirectory => {}
-            api::Error::QuotaExceeded if overflows_volume(namespace, directory, entry).await? => {
+            api::Error::QuotaExceeded
+                if overflows_volume(&to.namespace, directory, entry).await? =>
+            {
                 bail!("{path}: {VOLUME_OVERFLOWS}")
             }
             _ => bail!("{path}: {error}"),
@@ -128,9 +151,9 @@ async fn import_all(namespace: &Namespace, mut remaining: ImportBatch) -> anyhow
 }
 
 /// Returns `None` if the batch is too wide for one command, and must be divided.
-async fn import(namespace: &Namespace, batch: &ImportBatch) -> anyhow::Result<Option<Imported>> {
+async fn import(to: &Destination, batch: &ImportBatch) -> anyhow::Result<Option<Imported>> {
     let failed = || format!("cannot import into {}", escape::word(batch.op().path()));
-    match namespace.execute(batch.op()).await {
+    match to.execute(batch).await? {
         Ok(Answer::Imported(imported)) => Ok(Some(imported)),
         Ok(_) => bail!(Error::Unreadable),
         Err(Error::Failed(Failure::ImportTooWide)) if batch.len() > 1 => Ok(None),
@@ -149,7 +172,7 @@ async fn overflows_volume(
 }
 
 /// Each entry, with the path of its directory.
-fn entries_of(batch: &ImportBatch) -> impl Iterator<Item = (&str, NewEntry<'_>)> {
+pub fn entries_of(batch: &ImportBatch) -> impl Iterator<Item = (&str, NewEntry<'_>)> {
     let Op::Import { path: mut directory, items, .. } = batch.op() else {
         unreachable!("a batch is an import")
     };

@@ -52,7 +52,7 @@ impl JsonRecord {
     }
 }
 
-/// Writes the record that imports this entry at `path`, which has no slash at either end.
+/// Writes the record that imports this entry at `path`, which has no slash at either end. It leaves out the NUL.
 pub fn write_record(
     path: &str,
     found: &Attributes,
@@ -71,7 +71,7 @@ pub fn write_record(
         let (seconds, ms, target) = (mtime_ms / 1000, mtime_ms % 1000, target.unwrap_or_default());
         return write!(
             to,
-            "{letter} {size} {mode:o} {owner}:{group} {seconds}.{ms:03} {path}//{target}\0"
+            "{letter} {size} {mode:o} {owner}:{group} {seconds}.{ms:03} {path}//{target}"
         );
     }
     let mut record = json!({
@@ -85,5 +85,5 @@ pub fn write_record(
         Some(target) => record["target"] = target.into(),
         None => record["data"] = json::bytes(&details.data),
     }
-    write!(to, "{record}\0")
+    write!(to, "{record}")
 }

@@ -11,6 +11,7 @@ use super::listing::is_record;
 pub enum Doubt {
     Columns,
     OutOfStep,
+    Swapped,
     StraySpace,
     JoinedLines,
 }
@@ -34,6 +35,9 @@ impl Doubt {
         }
         if !record.starts_with(b"/") && is_out_of_step(record, path) {
             return Some(Doubt::OutOfStep);
+        }
+        if has_swapped_columns(record) {
+            return Some(Doubt::Swapped);
         }
         (is_line && path.trim_ascii() != path).then_some(Doubt::StraySpace)
     }
@@ -81,6 +85,24 @@ fn is_out_of_step(record: &[u8], path: &[u8]) -> bool {
     leading_numbers.any(is_time) || is_top_with_a_column
 }
 
+/// Whether the record of a directory seems to have its numbers in another order than `SIZE MODE OWNER MTIME`.
+/// Nothing shows that of a file, whose numbers may be any.
+fn has_swapped_columns(record: &[u8]) -> bool {
+    let mut fields =
+        record.split(|&it| it == b' ').map(|it| str::from_utf8(it).unwrap_or_default());
+    let [kind, size, mode, owner, mtime] =
+        std::array::from_fn(|_| fields.next().unwrap_or_default());
+    let Some(mtime) = Digits::of(mtime.as_bytes()).filter(|_| kind == "d") else { return false };
+    if owner.contains(':') && mtime.decimals == Digits::EXPORTED_DECIMALS {
+        return false;
+    }
+    let is_time =
+        |it: &str| it.len() > Digits::OF_A_TIME && it.bytes().all(|it| it.is_ascii_digit());
+    let lets_owner_in = |it| u32::from_str_radix(it, 8).is_ok_and(|it| it & !0o7277 == 0o500);
+    mtime.whole < Digits::OF_A_TIME && [size, owner].into_iter().any(is_time)
+        || !lets_owner_in(mode) && [size, owner].into_iter().any(lets_owner_in)
+}
+
 /// Names often hold a comma or a space, but seldom a tab, or a number in a field of its own.
 fn has_columns(path: &[u8]) -> bool {
     let is_aligned = |it: &[u8]| it.starts_with(b"  ") && it[2].is_ascii_digit();
@@ -118,6 +140,9 @@ impl fmt::Display for Doubt {
             Doubt::OutOfStep => {
                 "seems to have more columns than KIND SIZE MODE OWNER[:GROUP] MTIME PATH, so one of \
                  them would be part of the name"
+            }
+            Doubt::Swapped => {
+                "seems to have its columns in another order than KIND SIZE MODE OWNER[:GROUP] MTIME PATH"
             }
             Doubt::JoinedLines => {
                 "seems to be several records with newlines between them, which would be one name"

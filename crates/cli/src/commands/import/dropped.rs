@@ -20,6 +20,7 @@ pub enum Reason {
     TakenByOtherFile,
     TakenByOtherDirectory,
     BelowFile,
+    MayHaveLeft,
     OtherTime,
     TimeOutOfRange,
 }
@@ -54,6 +55,9 @@ impl fmt::Display for Dropped {
                 "a directory with other attributes has that name, and was given its entries"
             }
             Reason::BelowFile => "a file has the name of a directory above it",
+            Reason::MayHaveLeft => {
+                "it may have been imported before and then renamed or deleted, and its data must not be given twice; see --remake"
+            }
             Reason::OtherTime => "only its time, since the directory was given another meanwhile",
             Reason::TimeOutOfRange => {
                 "only its time, which is before 1970 or over 2^53 ms after; it has the nearest one"

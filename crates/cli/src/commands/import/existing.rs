@@ -12,17 +12,21 @@ use super::listing::Extent;
 use crate::escape;
 
 /// Gives a directory at `path` the listed attributes, if it is a placeholder or lacks only the time.
-/// Reports any other difference.
+/// Reports any other difference, and an entry that is not there with `if_absent`, if that can be so.
 pub async fn reconcile(
     namespace: &Namespace,
     path: String,
     listed: NewEntry<'_>,
     extent: Extent,
+    if_absent: Option<Reason>,
 ) -> anyhow::Result<Option<Dropped>> {
     let (found, details) = match namespace.stat_full(&path).await {
         Ok(found) => found,
         Err(Error::Rejected(api::Error::NotADirectory)) => {
             return Ok(Some(Dropped { path: path.into(), reason: Reason::BelowFile }));
+        }
+        Err(Error::Rejected(api::Error::NotFound)) if if_absent.is_some() => {
+            return Ok(if_absent.map(|reason| Dropped { path: path.into(), reason }));
         }
         Err(error) => bail!("cannot check {}: {error}", escape::word(&path)),
     };

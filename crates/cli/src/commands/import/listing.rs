@@ -147,7 +147,7 @@ impl<R: BufRead> Listing<R> {
             let what = || format!("{} {doubt}: {}", place(), escape::word(&self.record));
             ensure!(
                 !self.is_at_start,
-                "{}. Mend the listing as --help describes, or if that is the name, put the record `/` first",
+                "{}. Mend the listing as --help describes, or if it is right, put the record `/` first",
                 what()
             );
             self.doubted.get_or_insert_with(|| (what(), 0)).1 += 1;

@@ -1,14 +1,17 @@
 //! `gridlog import`: loads a listing of an existing tree, and accounts for every entry in it.
 //!
-//! Nothing is kept from one run to the next. Only the namespace can say whether an earlier run's
-//! entries are still there, so every run sends every entry.
+//! Only the namespace can say whether an earlier run's entries are still there, so every run sends
+//! every entry. The exception is a file with data, which is made at most once: see [`notes`].
 
 mod batch;
+mod destination;
 mod detailed;
 mod doubt;
 mod dropped;
+mod earlier;
 mod existing;
 mod listing;
+mod notes;
 mod packer;
 mod sender;
 mod spread;
@@ -27,6 +30,8 @@ use gridlog_metadata::{NewEntry, Path};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use self::batch::Batch;
+pub use self::batch::is_within;
+use self::destination::Destinations;
 pub use self::detailed::write_record;
 use self::dropped::{Dropped, Reason};
 use self::listing::{Extent, Listing, Position, Record, Terminator};
@@ -45,7 +50,7 @@ const MAX_UNREPORTED_DROPS: usize = 4096;
 /// mode and owner takes the listed time. An entry that cannot be
 /// imported is dropped and named on standard error. The rest are still imported, and the
 /// exit status is then 1. If it is stopped, run it again: it makes what is missing, including
-/// what has been deleted since. It is fastest when each directory's entries are together,
+/// what has been deleted since, but it never makes a file with data twice. It is fastest when each directory's entries are together,
 /// as `find` prints them. A listing of several gigabytes is spread over partitions and shards as it
 /// loads, if it is a file.
 #[derive(clap::Args)]
@@ -59,6 +64,10 @@ pub struct Args {
     /// Exit with status 0 even if entries were dropped. They are still named
     #[arg(long)]
     allow_dropped: bool,
+    /// Also make the missing files with data that an earlier import may have made. If such a file was
+    /// renamed or deleted, a collector that goes by data can then erase a live file's contents
+    #[arg(long)]
+    remake: bool,
     /// Records end with LF or CRLF instead of NUL. Unsafe if others chose the names: one that holds
     /// a newline can forge records
     #[arg(long)]
@@ -92,15 +101,17 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let client = runtime.block_on(async { cluster.client() }).with_timeout(args.timeout);
-    let sender = Sender::new(Namespace::from(client.clone()), bar);
+    let namespace = Namespace::from(client.clone());
+    let destinations = Destinations::new(namespace.clone(), config.load()?.cluster, args.remake);
+    let sender = Sender::new(namespace, destinations, bar);
     let into = args.into.trim_end_matches('/');
     let spreader = runtime.block_on(Spreader::plan(cluster, &args.listing, terminator, into));
     let mut import = Import::new(sender, spreader, into);
     let began = Instant::now();
     let mut listing = Listing::new(input, terminator);
     let outcome = runtime.block_on(import.all(&mut listing));
+    let Totals { created, dropped } = runtime.block_on(import.sender.finish());
     runtime.block_on(async { tokio::join!(client.close(), import.spreader.close()) });
-    let Totals { created, dropped } = import.sender.finish();
     listing.warning().inspect(|warning| eprintln!("warning: {warning}"));
     outcome.map_err(|error| match import.read.records {
         0 => error,

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
+use futures_util::future::join_all;
 use gridlog_client::{Error, Namespace};
 use gridlog_metadata::NewEntry;
 use gridlog_metadata::api::{self, Kind};
@@ -11,6 +12,7 @@ use indicatif::{HumanCount, ProgressBar};
 use tokio::task::JoinHandle;
 
 use super::batch::Batch;
+use super::destination::{Destination, Destinations};
 use super::dropped::Dropped;
 use super::existing::reconcile;
 use super::listing::{Extent, Position};
@@ -22,8 +24,9 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Sender {
     namespace: Namespace,
+    destinations: Destinations,
     bar: ProgressBar,
-    in_flight: VecDeque<JoinHandle<anyhow::Result<(Section, u64)>>>,
+    in_flight: VecDeque<JoinHandle<anyhow::Result<(Section, Destination, u64)>>>,
     reported: Instant,
     created: u64,
     dropped: u64,
@@ -43,9 +46,9 @@ pub struct Totals {
 }
 
 impl Sender {
-    pub fn new(namespace: Namespace, bar: ProgressBar) -> Sender {
+    pub fn new(namespace: Namespace, destinations: Destinations, bar: ProgressBar) -> Sender {
         let (in_flight, reported) = (VecDeque::new(), Instant::now());
-        Sender { namespace, bar, in_flight, reported, created: 0, dropped: 0 }
+        Sender { namespace, destinations, bar, in_flight, reported, created: 0, dropped: 0 }
     }
 
     /// Makes a volume unless it exists. Returns it as dropped if it cannot be made as listed.
@@ -70,7 +73,7 @@ impl Sender {
         if listed.mode.is_none() {
             Ok(None)
         } else {
-            reconcile(&self.namespace, path.into(), listed, extent).await
+            reconcile(&self.namespace, path.into(), listed, extent, None).await
         }
     }
 
@@ -79,10 +82,10 @@ impl Sender {
             return Ok(());
         }
         self.settle(if section.batch.must_follow { 0 } else { BATCHES_IN_FLIGHT - 1 }).await?;
-        let namespace = self.namespace.clone();
+        let to = self.destinations.of(&section.batch).await?;
         self.in_flight.push_back(tokio::spawn(async move {
-            let created = section.batch.run(&namespace).await?;
-            Ok((section, created))
+            let created = section.batch.run(&to).await?;
+            Ok((section, to, created))
         }));
         Ok(())
     }
@@ -91,9 +94,9 @@ impl Sender {
     pub async fn settle(&mut self, leaving: usize) -> anyhow::Result<()> {
         while self.in_flight.len() > leaving {
             let (sections, created_all) = self.next_group().await?;
-            for mut section in sections {
+            for (mut section, to) in sections {
                 if !created_all {
-                    section.dropped.extend(section.batch.reconcile(&self.namespace).await?);
+                    section.dropped.extend(section.batch.reconcile(&to).await?);
                 }
                 self.complete(section);
             }
@@ -105,13 +108,13 @@ impl Sender {
     ///
     /// The service only counts what it creates. A later batch may have run first and created a
     /// directory that they share, so a batch that falls short is counted with all those in flight.
-    async fn next_group(&mut self) -> anyhow::Result<(Vec<Section>, bool)> {
+    async fn next_group(&mut self) -> anyhow::Result<(Vec<(Section, Destination)>, bool)> {
         let (mut sections, mut expected) = (Vec::new(), self.created);
         while let Some(task) = self.in_flight.pop_front() {
-            let (section, created) = task.await??;
+            let (section, to, created) = task.await??;
             expected += section.batch.new_entries();
             self.created += created;
-            sections.push(section);
+            sections.push((section, to));
             if self.created == expected {
                 return Ok((sections, true));
             }
@@ -132,7 +135,9 @@ impl Sender {
         }
     }
 
-    pub fn finish(self) -> Totals {
+    /// After an error it waits for the batches in flight, so that the notes have their answers.
+    pub async fn finish(self) -> Totals {
+        join_all(self.in_flight).await;
         self.bar.finish_and_clear();
         Totals { created: self.created, dropped: self.dropped }
     }

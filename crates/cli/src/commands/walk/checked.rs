@@ -63,6 +63,9 @@ pub async fn print(
             if has_ended {
                 renames.end_walk();
             }
+            if let Err(flaw) = renames.check_memory() {
+                listing.check.fail(flaw);
+            }
         }
         listing.write(&batch).await?;
         if !has_more? {

@@ -6,6 +6,7 @@ mod renames;
 mod search;
 mod walker;
 
+use std::cell::Cell;
 use std::io::{self, BufWriter, Write};
 
 use anyhow::ensure;
@@ -85,15 +86,11 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
     if let Command::Export { top, from: Some(from), moment, ids } = &command {
         let past = block_on(PastTree::open(from, moment, &top.path))?;
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+        let export = Export::new(&top.path, *ids);
         let unread = past.walk(&top.path, &mut |path, FullEntry { attributes, details, .. }| {
-            Ok(export(
-                &top.path,
-                &Found { path: path.into(), attributes, details },
-                *ids,
-                &mut out,
-            )?)
+            Ok(export.write(&Found { path: path.into(), attributes, details }, &mut out)?)
         })?;
-        out.flush()?;
+        export.end(out)?;
         unread.iter().for_each(|path| eprintln!("{}", out_of_reach(path)));
         ensure!(
             unread.is_empty(),
@@ -107,22 +104,22 @@ pub fn run(command: Command, config: &ConfigPath) -> anyhow::Result<()> {
         &command;
     with_client(&top.timeout, &cluster, async |client| {
         let tree = Tree { files: &client.into(), cluster: &cluster, top: &top.path };
+        let mut walker = Walker::new(tree);
+        let walk = async || walker.next().await;
         match &command {
             Command::Find { search, expression, .. } => {
                 let search = search.and(expression)?;
-                list(tree, &|found, out| write_match(&search, found, out)).await
+                checked::print(tree, walk, &|found, out| write_match(&search, found, out)).await
             }
             &Command::Du { human_readable, .. } => du(tree, human_readable).await,
             &Command::Export { ids, .. } => {
-                list(tree, &|found, out| export(tree.top, found, ids, out)).await
+                let export = Export::new(tree.top, ids);
+                let outcome = checked::print(tree, walk, &|it, out| export.write(it, out)).await;
+                let ended = if walker.has_ended() { export.end(io::stdout()) } else { Ok(()) };
+                outcome.and(ended.map_err(Into::into))
             }
         }
     })
-}
-
-async fn list(tree: Tree<'_>, format: checked::Format<'_>) -> anyhow::Result<()> {
-    let mut walker = Walker::new(tree);
-    checked::print(tree, async || walker.next().await, format).await
 }
 
 fn write_match(search: &Search, found: &Found, out: &mut impl Write) -> io::Result<()> {
@@ -134,16 +131,38 @@ fn write_match(search: &Search, found: &Found, out: &mut impl Write) -> io::Resu
     }
 }
 
-/// Paths are relative to `top`, or to its directory if it is not one.
-fn export(top: &str, found: &Found, has_ids: bool, out: &mut impl Write) -> io::Result<()> {
-    let Found { path, attributes, details } = found;
-    let relative = match attributes.kind {
-        Kind::File | Kind::Symlink if path == top => top.rsplit('/').next(),
-        _ => path[top.len()..].strip_prefix('/').or(Some(&path[top.len()..])),
-    };
-    match path.as_str() {
-        "/" => Ok(()),
-        _ => write_record(relative.unwrap_or_default(), attributes, details, has_ids, out),
+/// Writes a listing. A record gets its NUL only when the next begins or the walk has ended, so that `import`
+/// refuses what an export left when it failed.
+struct Export<'a> {
+    top: &'a str,
+    has_ids: bool,
+    has_open_record: Cell<bool>,
+}
+
+impl Export<'_> {
+    fn new(top: &str, has_ids: bool) -> Export<'_> {
+        Export { top, has_ids, has_open_record: Cell::new(false) }
+    }
+
+    /// Paths are relative to the top, or to its directory if it is not one.
+    fn write(&self, found: &Found, out: &mut impl Write) -> io::Result<()> {
+        let (Found { path, attributes, details }, top) = (found, self.top);
+        let relative = match attributes.kind {
+            _ if path == "/" => return Ok(()),
+            Kind::File | Kind::Symlink if path == top => top.rsplit('/').next(),
+            _ => path[top.len()..].strip_prefix('/').or(Some(&path[top.len()..])),
+        };
+        if self.has_open_record.replace(true) {
+            out.write_all(b"\0")?;
+        }
+        write_record(relative.unwrap_or_default(), attributes, details, self.has_ids, out)
+    }
+
+    fn end(self, mut out: impl Write) -> io::Result<()> {
+        if self.has_open_record.get() {
+            out.write_all(b"\0")?;
+        }
+        out.flush()
     }
 }
 

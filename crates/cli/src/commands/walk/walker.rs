@@ -106,6 +106,11 @@ impl<'a> Walker<'a> {
         Ok(None)
     }
 
+    /// Whether it has been through the whole tree, as far as that could be read.
+    pub fn has_ended(&self) -> bool {
+        self.has_begun && self.levels.is_empty()
+    }
+
     fn enter(&mut self, found: Found) -> Found {
         if found.attributes.kind == Kind::Directory {
             let (files, path) = (self.tree.files, found.path.clone());

@@ -33,6 +33,7 @@ use gridlog_protocol::{BackupPlaces, ClusterId, Generation, Member, Role};
 
 use self::group::Group;
 use self::notes::Notes;
+pub use self::notes::state_folder;
 use self::records::{Records, unless_unwritable};
 pub use self::register::link_records;
 pub(crate) use self::register::register;

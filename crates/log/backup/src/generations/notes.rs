@@ -17,15 +17,19 @@ use gridlog_protocol::{ClusterId, Generation};
 
 use crate::{Error, Manifest};
 
+/// Where the program keeps what it remembers for this user. A user without a home has no such folder.
+pub fn state_folder() -> Option<PathBuf> {
+    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    Some(state.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("gridlog"))
+}
+
 /// The notes on the descendants of one original cluster. A user without a home has no folder for them.
 #[derive(Debug)]
 pub struct Notes(Option<PathBuf>);
 
 impl Notes {
     pub fn on(manifest: &Manifest) -> Notes {
-        let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-        let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-        Notes(state.map(|it| it.join(format!("gridlog/generations-{}", manifest.origin()))))
+        Notes(state_folder().map(|it| it.join(format!("generations-{}", manifest.origin()))))
     }
 
     pub fn latest(&self) -> Generation {
