@@ -1,21 +1,19 @@
 """A file store that keeps names in a gridlog volume, and contents in a folder.
 
 A file's contents are the blob that has its ID as its name, and never change. The volume must
-report its dead files: `gridlog collect on /acme`.
+report its dead files: `gridlog collect on /acme --floor 48h`.
 """
 
 import contextlib
 import os
 import time
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 import gridlog
 from gridlog import errors
 from gridlog.v1 import namespace_pb2 as pb
-
-IDS_IN_A_GENERATION = 2**48
 
 
 class BlobStore:
@@ -51,37 +49,6 @@ class BlobStore:
         self._drop_abandoned_uploads()
         self.files.collect(self.volume, self._erase, min_age_s=grace_s)
 
-    def collect_slowly(self, grace_s: int, pages: "BlobStore") -> None:
-        """As `collect`, for a grace so long that its dead files would fill the volume's memory.
-
-        They wait in `pages`, a store for this purpose alone, whose volume no tenant may write to.
-        It is in the same cluster, so a restore that brings a file back also takes away its page.
-        An uneven one may not, so pages from before a restore are dropped, unless `renew_pages` is run.
-        """
-
-        def save(dead: Sequence[pb.DeadFile]) -> None:
-            pages.write(f"{pages.volume}/page-{uuid.uuid4()}", " ".join(blobs_of(dead)).encode())
-
-        self._drop_abandoned_uploads()
-        self.files.collect(self.volume, save, min_age_s=0)
-        due_ms = 1000 * (time.time() - grace_s)
-        for path, page, is_restored in pages._pages():
-            if is_restored:
-                pages._drop(path)
-            elif page.ctime_ms <= due_ms:
-                # A page without contents has been dealt with already.
-                with contextlib.suppress(FileNotFoundError):
-                    self._erase_blobs((pages.blobs / str(page.id)).read_text().split())
-                pages._drop(path)
-        pages.collect(0)
-
-    def renew_pages(self) -> None:
-        """Keeps the pages in this store through a restore, which must not have been uneven."""
-        for path, page, is_restored in self._pages():
-            if is_restored:
-                with contextlib.suppress(FileNotFoundError):
-                    self.write(path, (self.blobs / str(page.id)).read_bytes())
-
     def sweep(self, lost_ids: range) -> None:
         """Erases the blobs of files that were made after a backup. Its restore prints their IDs."""
         names = [*os.listdir(self.staged), *os.listdir(self.blobs)]
@@ -100,19 +67,10 @@ class BlobStore:
             time.sleep(pause_s)
             pause_s = min(2 * pause_s, 0.1)
 
-    def _pages(self) -> Iterator[tuple[str, pb.Attributes, bool]]:
-        """Each page's path and attributes, and whether an earlier cluster made it."""
-        probe = f"{self.uploads}/{uuid.uuid4()}"
-        generation = self.files.create(probe) // IDS_IN_A_GENERATION
-        self._drop(probe)
-        for page in self.files.list(self.volume):
-            if page.name.startswith("page-"):
-                is_restored = page.attributes.id // IDS_IN_A_GENERATION < generation
-                yield f"{self.volume}/{page.name}", page.attributes, is_restored
-
     def _drop(self, path: str) -> None:
+        """It goes to the volume's trash, since a rollback may have moved a finished file here."""
         with contextlib.suppress(errors.NotFound, errors.LeaseHeld):
-            self.files.delete(path, recursive=True, permanent=True)
+            self.files.delete(path)
 
     def _drop_abandoned_uploads(self) -> None:
         orphans = set(os.listdir(self.staged))
@@ -124,7 +82,7 @@ class BlobStore:
             (self.staged / name).unlink(missing_ok=True)
 
     def _erase(self, dead: Sequence[pb.DeadFile]) -> None:
-        self._erase_blobs(blobs_of(dead))
+        self._erase_blobs([str(file.id) for file in dead if not file.overwrite])
 
     def _erase_blobs(self, names: Sequence[str]) -> None:
         # In this order, a writer that wakes cannot move a blob past the collector.
@@ -132,10 +90,6 @@ class BlobStore:
             for name in names:
                 (folder / name).unlink(missing_ok=True)
         sync(self.blobs)
-
-
-def blobs_of(dead: Sequence[pb.DeadFile]) -> list[str]:
-    return [str(file.id) for file in dead if not file.overwrite]
 
 
 def sync(path: Path) -> None:

@@ -112,31 +112,19 @@ def test_no_blob_is_lost_or_leaked_when_workers_are_killed_and_frozen(cluster, f
     assert not os.listdir(writer.staged)
 
 
-@pytest.mark.parametrize("are_renewed", [True, False])
-def test_no_blob_is_lost_or_leaked_through_a_restore(new_cluster, tmp_path, are_renewed):
-    """A page that is not renewed, as after an uneven restore, must erase nothing."""
-
-    def stores_of(files):
-        return [BlobStore(files, f"/{name}", tmp_path / name) for name in ("acme", "pages")]
-
+def test_no_blob_is_lost_or_leaked_through_a_restore(new_cluster, tmp_path):
     old, new = new_cluster("--plain"), Cluster(tmp_path / "restored")
-    old.run("mkdir", "/pages")
-    for volume in "/acme", "/pages":
-        old.run("collect", "on", volume)
+    old.run("collect", "on", "/acme", "--floor", "1h")
     with gridlog.Client(old.addresses, timeout=LONG) as files:
-        store, pages = stores_of(files)
-        for name in "saved", "unsaved", "mistake":
+        store = BlobStore(files, "/acme", tmp_path / "acme")
+        for name in "deleted", "mistake":
             store.write(f"/acme/{name}", b"contents")
-        kept = set() if are_renewed else {str(files.stat("/acme/saved").id)}
-        files.delete("/acme/saved")
-        store.collect_slowly(3600, pages)
-        files.delete("/acme/unsaved")
+        files.delete("/acme/deleted")
         old.run("backup", "--to", tmp_path / "backup")
         store.write("/acme/later", b"contents")
         files.delete("/acme/mistake")
-        store.collect_slowly(3600, pages)
-        assert (len(os.listdir(store.blobs)), len(os.listdir(pages.blobs))) == (4, 2)
-        assert not files.dead_page("/acme").entries
+        store.collect(0)
+        assert len(os.listdir(store.blobs)) == 3
 
     new.env["XDG_STATE_HOME"] = str(tmp_path)
     said = new.run(
@@ -146,14 +134,26 @@ def test_no_blob_is_lost_or_leaked_through_a_restore(new_cluster, tmp_path, are_
     try:
         new.spawn("up", "--dir", new.folder)
         gateway = new.spawn("gateway", "--listen", "127.0.0.1:0")
+        new.run("collect", "on", "/acme", "--floor", "0s")
         with gridlog.Client([gateway], timeout=LONG) as files:
-            store, pages = stores_of(files)
-            for each in store, pages:
-                each.sweep(range(first, last + 1))
-            if are_renewed:
-                pages.renew_pages()
-            store.collect_slowly(0, pages)
-            assert set(os.listdir(store.blobs)) == {str(files.stat("/acme/mistake").id), *kept}
-            assert not os.listdir(pages.blobs)
+            store = BlobStore(files, "/acme", tmp_path / "acme")
+            store.sweep(range(first, last + 1))
+            store.collect(0)
+            assert os.listdir(store.blobs) == [str(files.stat("/acme/mistake").id)]
     finally:
         new.stop()
+
+
+def test_an_abandoned_upload_keeps_its_contents_while_it_is_in_the_trash(new_cluster, tmp_path):
+    cluster = new_cluster("--plain")
+    cluster.run("collect", "on", "/acme")
+    cluster.run("trash", "set", "/acme", "--keep", "3600")
+    with gridlog.Client(cluster.addresses, timeout=LONG) as files:
+        BlobStore(files, "/acme", tmp_path / "acme").write("/acme/report", b"contents")
+        report = files.stat("/acme/report").id
+        files.rename("/acme/report", "/acme/.uploads/moved-back")
+        collector = BlobStore(files, "/acme", tmp_path / "acme", lease_s=-3600)
+        collector.collect(0)
+        assert not list(files.list("/acme/.uploads"))
+        files.undelete(report, "/acme/report")
+        assert collector.read("/acme/report") == b"contents"
