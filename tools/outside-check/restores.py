@@ -12,10 +12,12 @@ PROMISE = "restores"
 HOST = "127.0.0.1"
 # Below the ports that `gridlog up` and the kernel choose. The check has a network of its own.
 BASE_PORT = 7000
+# The check's volumes collect, and it judges only names.
+ASSUMED = "--assume-contents"
 
 
 def restore(binary, place, folder, generation, env=None, flags=()):
-    return subprocess.run([binary, "restore", "--from", place, "--dir", folder, "--shards", "2", "--generation", str(generation), *flags],
+    return subprocess.run([binary, "restore", "--from", place, "--dir", folder, "--shards", "2", "--generation", str(generation), ASSUMED, *flags],
                           capture_output=True, text=True, env=env)
 
 
@@ -33,7 +35,7 @@ class Restores:
 
     def into_folder(self, way):
         folder = self.place.with_name(f"restored-{way}")
-        restore, generation = ("restore", "--from", self.place, "--dir", folder, "--lanes", 1), next(self.generations)
+        restore, generation = ("restore", "--from", self.place, "--dir", folder, "--lanes", 1, ASSUMED), next(self.generations)
         for flags in (), ("--generation", generation - 1):
             if self.gridlog(*restore, *flags).returncode == 0:
                 return self.recorder.note("trouble", what=f"a restore with the flags {flags} was not refused", promise=PROMISE)
@@ -56,7 +58,7 @@ class Restores:
     def onto_host(self, way, config, may_refuse, stranger=None):
         """Restores and runs the one host of `config`, which then loses its disks. `stranger` has the same addresses, but another cluster."""
         data = config.with_name("data")
-        said = self.gridlog("restore", "--config", config, "--from", self.place, "--data", data, "--host", HOST)
+        said = self.gridlog("restore", "--config", config, "--from", self.place, "--data", data, "--host", HOST, ASSUMED)
         if said.returncode != 0:
             return self.recorder.note("restored", way=way, refusal=said.stderr, may_refuse=may_refuse)
         host = Program(self.binary, str(config)).spawn("host", "--data", data, "--host", HOST, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)

@@ -11,10 +11,10 @@ use crate::ledger::{Writers, check_is_a_moment};
 use crate::site::{Site, eventually, refuses, sharded, small, succeed};
 
 /// Dropping it kills the process, as a crash would.
-struct Archiver(Child);
+pub struct Archiver(Child);
 
 impl Archiver {
-    fn start(mut command: Command) -> Archiver {
+    pub fn start(mut command: Command) -> Archiver {
         Archiver(command.stdin(Stdio::null()).spawn().unwrap())
     }
 }
@@ -27,10 +27,10 @@ impl Drop for Archiver {
 }
 
 #[derive(Clone, Debug)]
-struct Window {
+pub struct Window {
     to: String,
     first: u64,
-    last: u64,
+    pub last: u64,
 }
 
 fn windows(mut status: Command) -> Vec<Window> {
@@ -53,7 +53,7 @@ async fn present(site: &Site) -> u64 {
 }
 
 /// Waits until the archive has every write so far, and returns its last window.
-async fn catch_up(site: &Site, status: impl Fn() -> Command) -> Window {
+pub async fn catch_up(site: &Site, status: impl Fn() -> Command) -> Window {
     let (slot, mut last) = (present(site).await, None);
     eventually("the archive to catch up", || {
         last = windows(status()).pop().filter(|it| it.last > slot && it.to != "-");

@@ -6,6 +6,7 @@ mod bad_votes;
 mod bucket;
 mod earlier_log;
 mod feed;
+mod floors;
 mod formatting;
 mod full;
 mod generations;

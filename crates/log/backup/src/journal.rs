@@ -1,6 +1,6 @@
-//! Tells whether a stretch of a shard's journal can change any partition.
+//! Looks into the slots of a shard's journal, without replaying them.
 
-use gridlog_protocol::wire::addressed::Addressed;
+use gridlog_protocol::wire::addressed::{Addressed, Opened};
 use gridlog_protocol::wire::record::Entry;
 use gridlog_protocol::wire::value::{Batch, Broadcast, Value};
 use gridlog_protocol::{PartitionId, ShardId, codec};
@@ -8,6 +8,29 @@ use gridlog_protocol::{PartitionId, ShardId, codec};
 /// Whether `value` has a record for any of the wanted partitions of `shard`.
 pub fn writes_to(is_wanted: &impl Fn(PartitionId) -> bool, shard: ShardId, value: &Value) -> bool {
     value.unpacked(shard).iter().any(|batch| has_record_for(is_wanted, shard, batch))
+}
+
+/// Shows `visit` each client's command that `value` has for `shard`.
+pub fn visit_commands(shard: ShardId, value: &Value, mut visit: impl FnMut(&[u8])) {
+    for batch in value.unpacked(shard).iter() {
+        for entry in batch.records_for(shard).flat_map(|records| Entry::each(&records.commands)) {
+            match entry {
+                Entry::Command(record) => visit(record.bytes),
+                Entry::Addressed(envelope) => {
+                    if let Some(Opened { record: Addressed::Transaction { command, .. }, .. }) =
+                        envelope.open()
+                    {
+                        visit(command.bytes);
+                    }
+                }
+            }
+        }
+        for record in codec::decode_each(&batch.broadcast).map_while(Result::ok) {
+            if let Broadcast::Moving { command, .. } = record {
+                visit(command.bytes);
+            }
+        }
+    }
 }
 
 fn has_record_for(is_wanted: &impl Fn(PartitionId) -> bool, shard: ShardId, batch: &Batch) -> bool {

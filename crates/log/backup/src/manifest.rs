@@ -66,6 +66,9 @@ pub struct Manifest {
     /// Whether the operator accepts whatever state the replay gives.
     #[serde(skip)]
     pub(crate) is_any_state_accepted: bool,
+    /// Whether the operator has said that what the state refers to outside the cluster is still there.
+    #[serde(skip)]
+    pub are_contents_assumed: bool,
     /// The log's format when the backup was taken. It is stored as the manifest's version, so that
     /// the previous release can restore a backup from before an upgrade was finished.
     #[serde(skip)]

@@ -23,7 +23,8 @@ const UNFINISHED_FILE: &str = "unfinished";
 /// configuration of a new cluster that runs `S`, to which [`Manifest::bequeath`] has been applied.
 ///
 /// No node's folder is written unless `S` can restore the backup, every part of it is there, those that
-/// `members` need have been verified, none of the acceptors is known to have run before, and `grounds` hold.
+/// `members` need have been verified, none of the acceptors is known to have run before, `grounds` hold, and
+/// `S` has no [warnings](Replayed::warnings) that the operator has not accepted.
 pub async fn restore<S: StateMachine>(
     place: &Place,
     manifest: &Manifest,
@@ -72,7 +73,12 @@ pub async fn restore<S: StateMachine>(
         if targets.is_empty() {
             return Ok(Replayed::default());
         }
-        write_checkpoints::<S>(place, manifest, config, &targets, &scratch, progress).await
+        let replayed =
+            write_checkpoints::<S>(place, manifest, config, &targets, &scratch, progress).await?;
+        match replayed.warnings.is_empty() || manifest.are_contents_assumed {
+            true => Ok(replayed),
+            false => Err(Error::ContentsInDoubt(replayed.warnings)),
+        }
     };
     let replayed = replay.await.inspect_err(|_| {
         _ = discard(disposable);

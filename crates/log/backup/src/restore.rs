@@ -6,7 +6,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -26,6 +25,7 @@ use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
 use crate::archive::segment::{Packed, SEGMENT};
+use crate::archive::sequel::Sequel;
 use crate::lazy_sync::{LazyFs, Syncer};
 use crate::manifest::ShardCopy;
 use crate::place::Part;
@@ -54,6 +54,8 @@ pub struct Replayed {
     pub is_partial: bool,
     /// What the state machine says of a restore of so old a state.
     pub warnings: Vec<String>,
+    /// Whether later commands that the place does not have might have given it more to say.
+    pub may_lack_warnings: bool,
 }
 
 /// Says which format a part should have.
@@ -226,23 +228,24 @@ impl Replay<'_> {
             snapshot
         };
         let (mut unfinished, mut undecided) = (Unfinished::default(), BTreeMap::new());
-        let taken = UNIX_EPOCH + Duration::from_millis(manifest.taken_ms);
-        let (age, mut warnings) = (taken.elapsed().unwrap_or_default(), Vec::new());
+        let mut sequel = Sequel::of::<S>(place, manifest, |id| recipients.wants(id)).await?;
+        let mut warnings = Vec::new();
         let share = manifest.share(|id| recipients.wants(id));
         let is_partial = share.len() < manifest.shards.len();
         self.progress.inc_length(share.iter().map(|copy| copy.size_bytes()).sum());
         for copy in &share {
-            let (at, snapshots) = self.shard::<S, F>(copy, scratch).await?;
+            let (at, mut snapshots) = self.shard::<S, F>(copy, scratch).await?;
             // The share was chosen by the manifest's placement, and this one is the log's.
             let is_in_share = |shard: &ShardId| share.iter().any(|copy| copy.shard == *shard);
             let owners = || owners_of(&at.placement().map, |id| recipients.wants(id));
             if is_partial && !owners().iter().all(is_in_share) {
                 return Err(incoherent(place, "has another placement than its manifest".into()));
             }
-            let snapshots = snapshots.into_iter().map(&mut reconciled);
-            let mut snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
-            let warn = |it: &mut Snapshot<S>| (S::PARTS.restoring.warnings)(it.machine_mut(), age);
+            // A repair may take away what the warnings go by.
+            let warn = |it: &mut Snapshot<S>| sequel.warnings(it.partition(), it.machine_mut());
             warnings.extend(snapshots.iter_mut().flat_map(warn));
+            let snapshots = snapshots.into_iter().map(&mut reconciled);
+            let snapshots: Vec<_> = snapshots.filter_map(|it| unfinished.sift(it)).collect();
             undecided.extend(snapshots.iter().flat_map(Snapshot::undecided));
             recipients.give(snapshots)?;
             global = global.into_iter().chain([at]).max_by_key(GlobalState::slot);
@@ -260,7 +263,9 @@ impl Replay<'_> {
         let last_position = manifest.uneven.is_none().then(|| global.last_position());
         recipients.finish(global, manifest.slot)?;
         let disputed = repairs.map(Repairs::into_report).unwrap_or_default();
-        Ok(Replayed { disputed, last_position, undecided, is_partial, warnings })
+        warnings.extend(sequel.remaining_warnings::<S>());
+        let may_lack_warnings = sequel.is_incomplete;
+        Ok(Replayed { disputed, last_position, undecided, is_partial, warnings, may_lack_warnings })
     }
 
     /// Replays one shard, and returns its global state and the partitions that it owns. Nothing else of it is

@@ -65,6 +65,7 @@ impl<'a> Plan<'a> {
             places: Default::default(),
             is_ttl_confirmed: false,
             is_any_state_accepted: false,
+            are_contents_assumed: false,
             format: membership.format,
         }
     }

@@ -305,7 +305,7 @@ def scenario():
             tenant.files.delete(tenant.busy[0])
             tenant.files.delete(tenant.busy[1], recursive=True, permanent=True)
             cluster.run("backup", "--to", before := site.path("backups", "before"))
-        site.restore(before, "restored", "--lanes", 1)
+        site.restore(before, "restored", "--lanes", 1, "--assume-contents")
         with launch(name="restored", settings=dict(memory_limit_mib=16)) as cluster:
             tenant.connect(cluster)
             said = cluster.outcome("rollback", tenant.top, "--from", before)[1]

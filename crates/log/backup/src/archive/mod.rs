@@ -11,7 +11,7 @@
 //! on. So whatever crashes, second archivers and pruners do, a reader sees some subset of true objects.
 //! `plan` decides which slots such a subset can restore, and `timeline` reads one from the store.
 //! `archiver` writes the objects, with a `follower` for each shard's journal. `moment` finds the slot of a time,
-//! and `prune` deletes what only old slots need.
+//! and `prune` deletes what only old slots need. `sequel` reads what came after a moment that is restored.
 
 mod archiver;
 mod follower;
@@ -19,6 +19,7 @@ mod moment;
 mod plan;
 mod prune;
 pub(crate) mod segment;
+pub(crate) mod sequel;
 #[cfg(test)]
 mod tests;
 mod timeline;

@@ -57,6 +57,9 @@ pub struct Args {
     /// Go on even if replaying the backup gives another state than the old replicas had
     #[arg(long)]
     ignore_state_hash: bool,
+    /// Go on although a collector may have erased the contents of files that this brings back
+    #[arg(long, conflicts_with = "check")]
+    assume_contents: bool,
     #[command(flatten)]
     moment: Moment,
     #[command(flatten)]
@@ -110,6 +113,7 @@ pub fn run(args: Args, config: &ConfigPath, machines: &Machines) -> anyhow::Resu
         if args.ignore_state_hash {
             manifest.ignore_state_hashes();
         }
+        manifest.are_contents_assumed = args.assume_contents;
         warn_if_uneven(manifest)?;
         match (&args.dir, &args.data) {
             (Some(dir), _) => backup.make_local(dir, &args).await,
@@ -329,8 +333,14 @@ fn print_lost_ids(replayed: &Replayed, end: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn warn_of(Replayed { disputed, warnings, .. }: Replayed) -> anyhow::Result<()> {
+fn warn_of(Replayed { disputed, warnings, may_lack_warnings, .. }: Replayed) -> anyhow::Result<()> {
     warnings.iter().for_each(|it| eprintln!("warning: {}", escape::line(it)));
+    if may_lack_warnings {
+        eprintln!(
+            "The place lacks commands that came after this moment. If one of them turned collection on or \
+             lowered a floor, the contents of restored files may have been erased."
+        );
+    }
     for repair in disputed.repairs {
         say!("UNEVEN: {}", escape::line(&repair))?;
     }

@@ -7,14 +7,11 @@
 //! queue's own record notes in `ctime_ms` the log time before which all was due.
 
 use std::ops::ControlFlow::{Break, Continue};
-use std::time::Duration;
 
-use gridlog_machine::parts::Restoring;
 use gridlog_machine::{Moment, POSITIONS_PER_GENERATION};
 
 use super::queue::{RowName, dead_file};
-use crate::api::{DeadRow, FULL_PAGE_BYTES, MAX_PAGE_ENTRIES, Op, Redirect, Remains};
-use crate::api::{partition_of, volume_of};
+use crate::api::{DeadRow, FULL_PAGE_BYTES, MAX_PAGE_ENTRIES, Op, Redirect, Remains, volume_of};
 use crate::hidden::{queue_of, trash_of};
 use crate::namespace::Namespace;
 use crate::path::Path;
@@ -118,21 +115,5 @@ impl Namespace {
             young,
             next,
         })
-    }
-}
-
-impl Restoring for Namespace {
-    fn warnings(&self, age: Duration) -> Vec<String> {
-        let own = self.disposal.collecting.iter().filter(|it| partition_of(it.0) == self.partition);
-        let floors = own.map(|(volume, collection)| (volume, collection.floor_s()));
-        let exposed = floors.filter(|&(_, floor_s)| Duration::from_secs(floor_s.into()) < age);
-        let warn = |(volume, floor_s)| {
-            format!(
-                "/{volume} collects with a floor of {floor_s} s, and this moment is {} s old, so the \
-                 contents of its files that died since may have been erased",
-                age.as_secs()
-            )
-        };
-        exposed.map(warn).collect()
     }
 }

@@ -14,6 +14,7 @@
 
 mod floor;
 mod queue;
+mod restoring;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
