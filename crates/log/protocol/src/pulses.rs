@@ -5,10 +5,13 @@
 //! and echoes the highest that it has been shown. An echo above the process's own count is from a
 //! future that it has forgotten.
 //!
+//! A machine is often restarted between its snapshot and its revert. So a server also echoes a peer's earlier
+//! processes, at the start of each connection.
+//!
 //! Invariant: the count for a peer rises only when that peer echoes it. So a reverted process cannot
 //! overtake the echo, however long it is cut off. No pause, loss or reordering can raise a false alarm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::wire::message::{Envelope, Message};
@@ -17,6 +20,8 @@ use crate::{Context, Member, NodeId, Time};
 
 /// A busy link carries one pulse in this time. A pulse follows another message, and needs no packet.
 const PULSE_GAP: Duration = Duration::from_millis(10);
+/// How many processes of each peer are remembered.
+const INCARNATIONS_ECHOED: usize = 8;
 
 #[derive(Default)]
 pub struct Pulses {
@@ -30,8 +35,8 @@ pub struct Pulses {
 #[derive(Default)]
 struct Peer {
     count: u64,
-    /// The highest pulse of its latest process.
-    seen: Option<Pulse>,
+    /// The highest pulse of each of its processes, beginning with the one that was last heard.
+    seen: VecDeque<Pulse>,
     next_pulse: Time,
 }
 
@@ -46,7 +51,7 @@ impl Pulses {
             return None;
         }
         peer.next_pulse = cx.now + PULSE_GAP;
-        (is_server(cx.me, cx) && is_server(to, cx)).then(|| peer.pulse(cx))
+        (is_server(cx.me, cx) && is_server(to, cx)).then(|| peer.pulse(0, cx))
     }
 
     pub fn on_pulse(&mut self, from: NodeId, theirs: Pulse, echo: Option<Pulse>, cx: &Context) {
@@ -59,26 +64,31 @@ impl Pulses {
             Some(echo) if echo.count == peer.count => peer.count += 1,
             _ => {}
         }
-        if peer
-            .seen
-            .is_none_or(|it| it.incarnation != theirs.incarnation || it.count < theirs.count)
-        {
-            peer.seen = Some(theirs);
+        let latest = peer.seen.front().copied();
+        let known = peer.seen.iter().position(|it| it.incarnation == theirs.incarnation);
+        let count = known.and_then(|it| peer.seen.remove(it)).map_or(0, |it| it.count);
+        peer.seen.truncate(INCARNATIONS_ECHOED - 1);
+        peer.seen.push_front(Pulse { count: count.max(theirs.count), ..theirs });
+        if peer.seen.front() != latest.as_ref() {
             self.changed.push(from);
         }
     }
 
     /// The changes to what each peer is sent first on a new connection. A reverted process has to connect
     /// anew, and so reads the echo before anything else from that peer.
-    pub fn take_openings(&mut self, cx: &Context) -> impl Iterator<Item = (NodeId, Envelope)> {
-        self.changed.drain(..).map(|peer| (peer, self.peers[&peer].pulse(cx)))
+    pub fn take_openings(&mut self, cx: &Context) -> impl Iterator<Item = (NodeId, Vec<Envelope>)> {
+        self.changed.drain(..).map(|id| {
+            let peer = &self.peers[&id];
+            (id, (0..peer.seen.len()).map(|it| peer.pulse(it, cx)).collect())
+        })
     }
 }
 
 impl Peer {
-    fn pulse(&self, cx: &Context) -> Envelope {
+    /// `echoed` is an index into `seen`.
+    fn pulse(&self, echoed: usize, cx: &Context) -> Envelope {
         let own = Pulse { incarnation: cx.incarnation, count: self.count };
-        let message = Message::Pulse { own, echo: self.seen };
+        let message = Message::Pulse { own, echo: self.seen.get(echoed).copied() };
         Envelope { log: cx.log, epoch: cx.membership.epoch, message }
     }
 }
@@ -136,7 +146,24 @@ mod tests {
     }
 
     fn opening_of(peer: &mut Process) -> Envelope {
-        peer.pulses.take_openings(&peer.cx).last().unwrap().1
+        peer.pulses.take_openings(&peer.cx).last().unwrap().1.remove(0)
+    }
+
+    #[test]
+    fn a_reverted_process_finds_out_although_its_node_has_restarted_since() {
+        let (mut reverted, (mut paused, mut peer, _)) = (after(5).0, after(7));
+        for seed in 1..INCARNATIONS_ECHOED as u64 {
+            exchange(&mut Process::start(0, 100 + seed), &mut peer, 9);
+        }
+        // Its own stale pulse must not lower the echo.
+        peer.receive(reverted.cx.me, &reverted.send(peer.cx.me).unwrap());
+        exchange(&mut Process::start(0, 101), &mut peer, 1);
+        for pulse in peer.pulses.take_openings(&peer.cx).last().unwrap().1 {
+            reverted.receive(peer.cx.me, &pulse);
+            paused.receive(peer.cx.me, &pulse);
+        }
+        assert_eq!(reverted.pulses.known_later_by, Some(peer.cx.me));
+        assert_eq!(paused.pulses.known_later_by, None);
     }
 
     #[test]

@@ -209,6 +209,14 @@ fn a_running_machine_that_is_reverted_breaks_no_promise_if_its_peers_can_tell() 
 }
 
 #[test]
+fn a_machine_that_is_reverted_to_before_its_restart_finds_out_too() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(gridlog_sim::simulate_revert_past_a_restart, 0..40, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    assert!(campaign.reach["reverts_found_out"].seeds > 10, "{campaign}");
+}
+
+#[test]
 fn a_word_for_a_machine_that_has_been_replaced_breaks_no_promise() {
     for seed in 0..10 {
         gridlog_sim::simulate_word_for_a_replaced_machine(seed).expect("no promise is broken");

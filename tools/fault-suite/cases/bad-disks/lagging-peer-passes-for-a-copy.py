@@ -62,7 +62,7 @@ def scenario():
         need(cluster.serve(A, B, C, seconds=60), "the replicas do not return")
         is_there = cluster.once("stat", path="/acme/precious")["ok"]
     said = f"A made {rebuilds} copies, and its folder has the file: {is_kept}; {len(acceptors)} acceptors and C have it"
-    return not is_kept, f"{said}; after the links healed the cluster has it: {is_there}"
+    return bool(rebuilds) or not is_kept, f"{said}; after the links healed the cluster has it: {is_there}"
 
 
 main(scenario)

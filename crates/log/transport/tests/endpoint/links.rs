@@ -41,8 +41,8 @@ fn a_host_name_is_looked_up_without_losing_the_first_message() {
 #[test]
 fn each_end_of_a_new_connection_reads_the_others_opening_before_its_own_messages_leave() {
     let (mut a, mut b) = pair();
-    a.endpoint.set_opening(b.id, urgent(1));
-    b.endpoint.set_opening(a.id, urgent(2));
+    a.endpoint.set_opening(b.id, vec![urgent(1)]);
+    b.endpoint.set_opening(a.id, vec![urgent(2)]);
     a.endpoint.send(b.id, &bulky(3, 10));
     both_until(&mut a, &mut b, |_, b| !b.heard.messages.is_empty());
     assert_eq!(b.heard.messages, [(a.id, urgent(1))]);

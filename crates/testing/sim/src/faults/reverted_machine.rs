@@ -23,7 +23,19 @@ use crate::scenario::{Draw, Scenario, enrol, pick, unstaffed};
 use crate::world::{Run, World};
 
 pub fn simulate_revert(seed: u64, trace: bool) -> Result<Run, Violation> {
-    revert_one_machine(draw_scenario, seed, trace)
+    revert_one_machine(draw_scenario, Since::Running, seed, trace)
+}
+
+/// The same, but the machine's nodes are restarted between the snapshot and the revert.
+pub fn simulate_revert_past_a_restart(seed: u64, trace: bool) -> Result<Run, Violation> {
+    revert_one_machine(draw_scenario, Since::Restarted, seed, trace)
+}
+
+/// What the machine's nodes have done since the snapshot.
+#[derive(PartialEq)]
+enum Since {
+    Running,
+    Restarted,
 }
 
 /// The same for one of three [servers](crate::servers), of which any one member may be told first.
@@ -33,10 +45,10 @@ pub fn simulate_server_revert(seed: u64, trace: bool) -> Result<Run, Violation> 
         crate::servers::lay_out(&mut scenario, 3, 1, rng);
         scenario
     };
-    revert_one_machine(draw, seed, trace)
+    revert_one_machine(draw, Since::Running, seed, trace)
 }
 
-fn revert_one_machine(draw: Draw, seed: u64, trace: bool) -> Result<Run, Violation> {
+fn revert_one_machine(draw: Draw, since: Since, seed: u64, trace: bool) -> Result<Run, Violation> {
     let past = run_to_snapshot(draw, seed, false)?;
     let mut world = run_to_snapshot(draw, seed, trace)?;
     let machine = draw_machine(&mut world.env);
@@ -61,6 +73,9 @@ fn revert_one_machine(draw: Draw, seed: u64, trace: bool) -> Result<Run, Violati
     env.reverts.on_snapshot();
     world.run_until(reverts_at)?;
 
+    if since == Since::Restarted {
+        restart(&machine, &mut world)?;
+    }
     revert(&machine, past, &mut world);
     end_reverted_processes(&machine, &mut world)?;
     // A replica that must fetch everything again, and then elections, would find a wrong vote.
@@ -129,6 +144,17 @@ fn draw_machine(env: &mut Env) -> BTreeSet<NodeId> {
         others.extend(first.with_role(role).choose(&mut env.rng));
     }
     others.into_iter().filter(|_| env.rng.random_bool(share)).chain(core).collect()
+}
+
+fn restart(machine: &BTreeSet<NodeId>, world: &mut World) -> Verdict {
+    let World { nodes, env, .. } = &mut *world;
+    env.reverts.on_restart();
+    for node in nodes.values_mut().filter(|it| machine.contains(&it.id)) {
+        node.stop(Ending::Killed, env);
+        node.start(env)?;
+    }
+    let until = env.now + PATIENCE * 10;
+    world.run_until(until)
 }
 
 fn revert(machine: &BTreeSet<NodeId>, mut past: World, world: &mut World) {

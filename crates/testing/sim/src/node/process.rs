@@ -86,7 +86,7 @@ pub struct Process {
     hearing: Hearing,
     pub(super) pulses: Pulses,
     /// What each peer is sent first on a new connection.
-    pub(super) openings: BTreeMap<NodeId, Envelope>,
+    pub(super) openings: BTreeMap<NodeId, Vec<Envelope>>,
     pub(super) votes: Option<Votes>,
     pub(super) executor: Option<Executor>,
     pub(super) busy: Busy,

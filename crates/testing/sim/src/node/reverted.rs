@@ -29,6 +29,7 @@ pub struct Reverts {
     pub reconnecting: BTreeSet<NodeId>,
     /// From a snapshot on: the periods in which one node has read an urgent message from another.
     exchanges: Option<BTreeMap<(NodeId, NodeId), BTreeSet<u64>>>,
+    has_restarted: bool,
 }
 
 impl Reverts {
@@ -46,9 +47,15 @@ impl Reverts {
         self.exchanges = Some(BTreeMap::new());
     }
 
+    /// What peers exchange with the machine's new processes tells them nothing of the old ones.
+    pub fn on_restart(&mut self) {
+        self.has_restarted = true;
+    }
+
     pub fn on_message(&mut self, from: NodeId, to: NodeId, message: &Message, now: Time) {
         if let Some(exchanges) = &mut self.exchanges
             && self.reverted.is_empty()
+            && !self.has_restarted
             && !message.is_bulky()
         {
             let period = now.0 / EXCHANGE_PERIOD.as_micros() as u64;
@@ -69,7 +76,7 @@ impl Reverts {
 }
 
 impl Process {
-    /// Reads the pulse behind a message, or the pulse that is a connection's opening.
+    /// Reads the pulse behind a message, or one of a connection's opening.
     pub(super) fn read_pulse(&mut self, from: NodeId, pulse: Option<&Envelope>) {
         if let Some(&Envelope { message: Message::Pulse { own, echo }, .. }) = pulse {
             self.pulses.on_pulse(from, own, echo, &self.host.cx);
@@ -108,19 +115,14 @@ impl Node {
     }
 
     /// What this node sends first on a new connection with `peer`.
-    pub fn opening_for(&self, peer: NodeId) -> Option<Envelope> {
-        self.process.as_ref()?.openings.get(&peer).cloned()
+    pub fn opening_for(&self, peer: NodeId) -> Vec<Envelope> {
+        self.process.as_ref().and_then(|it| it.openings.get(&peer)).cloned().unwrap_or_default()
     }
 
     /// Connects to a peer that [can tell](Reverts::can_tell), which must end this process at once.
-    pub fn connect_to(
-        &mut self,
-        peer: NodeId,
-        opening: Option<Envelope>,
-        env: &mut Env,
-    ) -> Verdict {
+    pub fn connect_to(&mut self, peer: NodeId, opening: Vec<Envelope>, env: &mut Env) -> Verdict {
         let process = self.process.as_mut().expect("a reverted process runs");
-        process.read_pulse(peer, opening.as_ref());
+        opening.iter().for_each(|pulse| process.read_pulse(peer, Some(pulse)));
         let outcome = process.act_on_pulses();
         require!(CatchUp, outcome.is_err(), "{peer} has not told {} of its revert", self.id);
         outcome.or_else(|exit| self.exit(exit, env))
