@@ -8,7 +8,7 @@ Each row is one run. The first two, the listings and the drafts used scripts tha
 | Promise | What was done | Result |
 | --- | --- | --- |
 | B1 to B7, D8 | A new 3 × 2 grid on three hosts, beside `gridlog bench`. Every node lost its power and its unsynced writes in each of 19 faults | Held: 21,909 calls, 9,879 acknowledged writes |
-| B1 to B6, and [the upgrade from format 5](../docs/upgrading.md#from-format-5) | The same grid under 0.3.0 went forward, back, forward again and through `upgrade finish`. Every node was killed once while they were mixed, and once in format 6. The recorded clients were of 0.3.0 | Held: 27,836 calls, 11,936 acknowledged writes. `gridlog bench` got no wrong answer |
+| B1 to B6, and [the upgrade from format 5](../docs/upgrading.md#from-format-6) | The same grid under 0.3.0 went forward, back, forward again and through `upgrade finish`. Every node was killed once while they were mixed, and once in format 6. The recorded clients were of 0.3.0 | Held: 27,836 calls, 11,936 acknowledged writes. `gridlog bench` got no wrong answer |
 | `collect_forget` answers `forgotten` only in format 6, and only to new clients | 24 calls by both releases, at four stages of that upgrade | Held |
 | After `upgrade finish`, 0.3.0 can look but not take part | Its `status`, `health`, `verify`, `backup`, `node` and `restore` | The first three worked and the next two were refused. It restored the new program's backup of format 5, and refused that of format 6 |
 | A restore needs an unused generation | None, a used one and unused ones | Only the unused ones were taken |

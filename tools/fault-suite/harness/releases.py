@@ -14,11 +14,11 @@ from .case import need, say, short, wait_for
 from .cluster import THREE_HOSTS, Hosts
 from .programs import PROGRAM
 
-LAST = os.path.abspath(os.environ.get("GRIDLOG_LAST", "target/old-releases/format-5"))
-FORMAT_3, FORMAT_4 = (os.path.abspath(f"target/old-releases/format-{it}") for it in (3, 4))
+LAST = os.path.abspath(os.environ.get("GRIDLOG_LAST", "target/old-releases/format-6"))
+FORMAT_3, FORMAT_4, FORMAT_5 = (os.path.abspath(f"target/old-releases/format-{it}") for it in (3, 4, 5))
 NEXT = os.path.abspath(os.environ.get("GRIDLOG_NEXT", "target/next-release/gridlog"))
 IS_TO_NEXT = os.environ.get("NEXT") == "1"
-OLD, NEW, NEW_FORMAT = (PROGRAM, NEXT, 7) if IS_TO_NEXT else (LAST, PROGRAM, 6)
+OLD, NEW, NEW_FORMAT = (PROGRAM, NEXT, 8) if IS_TO_NEXT else (LAST, PROGRAM, 7)
 # The stand-in adds this to the version that `set_attr` gives.
 NEW_VERSIONS = 1 << 52
 
@@ -92,7 +92,7 @@ class Stopped(Releases):
         self.program = program
         self.install(program, *self.members)
         self.wait_until_well()
-        need(program != NEW or self.status()["format"] == 5, "the old folders were not raised to format 5")
+        need(program != NEW or self.status()["format"] == 6, "the old folders were not raised to format 6")
 
 
 class Steady(threading.Thread):

@@ -35,7 +35,7 @@ fn restore_and_compare(sample: &str, flags: &str) -> Shell {
     shell.run(&format!("restore --from backup --check {flags}"));
     shell.run(&format!("{RESTORE} {flags}"));
     shell.up("");
-    assert_eq!(shell.status()["format"], 6);
+    assert_eq!(shell.status()["format"], 7);
     compare_answers(&shell, &fs::read_to_string(sample.join("answers.jsonl")).unwrap());
     shell
 }

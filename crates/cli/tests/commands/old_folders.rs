@@ -1,4 +1,4 @@
-//! What was stored in formats 3 to 5 opens with every write that was acknowledged: the folders of a
+//! What was stored in formats 3 to 6 opens with every write that was acknowledged: the folders of a
 //! cluster that was killed, and two backups. `crates/log/backup/samples/README.md` describes them.
 //!
 //! If this fails, leave the sample as it is: users have folders like it. A replica that reports "another
@@ -109,7 +109,7 @@ fn restore(from: &Path) -> Shell {
     let layout = "--shards 3 --replicas 2 --lanes 1 --generation 1";
     shell.run(&format!("restore --from {from} --dir gridlog-data {layout}"));
     shell.up("");
-    assert_eq!(shell.status()["format"], 6);
+    assert_eq!(shell.status()["format"], 7);
     shell
 }
 
@@ -117,19 +117,19 @@ fn restore(from: &Path) -> Shell {
 fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     let mut shell = unpack(3);
     let _ports = move_to_free_ports(&shell);
-    start(&mut shell, 5);
+    start(&mut shell, 6);
     assert_no_file_seemed_damaged(&shell);
     let (version, draft) = (env!("CARGO_PKG_VERSION"), Draft::OURS);
-    let status = format!("log format 5, version {version}");
+    let status = format!("log format 6, version {version}");
     assert!(shell.run("status").contains(&status));
     assert_eq!(
         shell.run("--version"),
-        format!("gridlog {version} (log formats 5 to 6, draft {draft})")
+        format!("gridlog {version} (log formats 6 to 7, draft {draft})")
     );
     compare(&shell, "folders.jsonl");
     go_on_writing(&shell);
     assert!(!shell.run("shard finish").contains("nothing is moving"));
-    assert_eq!(shell.run("upgrade finish"), "the log is in format 6");
+    assert_eq!(shell.run("upgrade finish"), "the log is in format 7");
     compare(&shell, "folders.jsonl");
 
     // Journals now span both seams. A replica with an empty disk begins in format 3 too.
@@ -137,7 +137,7 @@ fn folders_of_format_3_that_were_killed_under_load_open_and_serve() {
     shell.end_up(Signal::KILL);
     eventually("the nodes have ended", || !nodes.iter().any(Watched::is_running));
     fs::remove_dir_all(shell.path("gridlog-data/replica-0-0")).unwrap();
-    start(&mut shell, 6);
+    start(&mut shell, 7);
     compare(&shell, "folders.jsonl");
     shell.run("verify");
 }
@@ -173,18 +173,18 @@ fn a_folder_is_left_to_the_old_release_while_a_node_of_that_release_runs() {
 }
 
 #[test]
-fn a_node_does_not_join_a_running_cluster_of_format_4() {
-    // Releases 0.2.0 and 0.3.0.
-    for newest in [LogFormat::V4, LogFormat::V5] {
+fn a_node_does_not_join_a_running_cluster_of_format_4_or_5() {
+    // Releases 0.2.0, 0.3.0 before and after its `upgrade finish`, and 0.4.0 before its own.
+    for (format, oldest, newest) in [(4, 4, 4), (4, 4, 5), (5, 4, 5), (5, 5, 6)] {
         let answer = |identity| {
-            let formats = Formats { oldest: LogFormat::V4, newest };
-            let status = Status { format: LogFormat::V4, formats, ..Status::default() }.into();
+            let formats = Formats { oldest: LogFormat(oldest), newest: LogFormat(newest) };
+            let status = Status { format: LogFormat(format), formats, ..Status::default() }.into();
             let mut bytes = b"gridlog\0\x07\0".to_vec();
             frame::append(&codec::encode(&(Reply(Ok(identity)), formats)), &mut bytes);
             frame::append(&codec::encode(&Response::Status { tag: Tag(0), status }), &mut bytes);
             bytes
         };
-        assert_left_alone(4, answer, "Run `gridlog upgrade finish` under release 0.3.0 first");
+        assert_left_alone(format, answer, "Go through each release up to 0.4.0 first");
     }
 }
 
@@ -197,7 +197,7 @@ fn a_backup_whose_journal_spans_the_seam_restores() {
         ["replica-0-0", "replica-0-1"].map(|name| fs::read(base(name)).unwrap())
     };
     let before = bases(&old);
-    start(&mut old, 5);
+    start(&mut old, 6);
     go_on_writing(&old);
     old.run("shard cancel");
     old.run("backup --to backup");
@@ -219,7 +219,7 @@ fn backups_of_format_3_restore() {
     }
 }
 
-/// Uses a lease, the trash and a receipt of the sample of format 4 or 5.
+/// Uses a lease, the trash and a receipt of the sample of format 4, 5 or 6.
 fn go_on_storing(shell: &Shell) {
     let mut pipe = shell.pipe("--timeout 60");
     pipe.refused(json!({"op": "delete", "path": "/wide/late/leased"}), "lease_held");
@@ -243,17 +243,22 @@ fn folders_of_format_5_that_were_killed_in_a_transaction_open_and_serve() {
     open_and_serve(5);
 }
 
+#[test]
+fn folders_of_format_6_that_were_killed_in_a_transaction_open_and_serve() {
+    open_and_serve(6);
+}
+
 fn open_and_serve(format: u8) {
     for is_upgraded in [false, true] {
         let mut shell = unpack(format);
         let _ports = move_to_free_ports(&shell);
-        start(&mut shell, 5);
+        start(&mut shell, 6);
         assert_no_file_seemed_damaged(&shell);
-        assert_eq!(shell.status()["format"], 5);
+        assert_eq!(shell.status()["format"], 6);
         assert!(shell.run("status").contains("gridlog upgrade finish"));
         compare(&shell, "folders.jsonl");
         if is_upgraded {
-            assert_eq!(shell.run("upgrade finish"), "the log is in format 6");
+            assert_eq!(shell.run("upgrade finish"), "the log is in format 7");
             compare(&shell, "folders.jsonl");
         }
         go_on_storing(&shell);
@@ -283,6 +288,11 @@ fn backups_of_format_4_restore() {
 #[test]
 fn backups_of_format_5_restore() {
     restore_backups(5);
+}
+
+#[test]
+fn backups_of_format_6_restore() {
+    restore_backups(6);
 }
 
 fn restore_backups(format: u8) {

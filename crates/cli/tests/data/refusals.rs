@@ -34,11 +34,11 @@ async fn a_faulty_backup_is_refused_by_name_before_anything_is_written() {
         ("manifest.json", None, "is missing"),
         ("manifest.json", Some(text.as_bytes()[..text.len() / 2].to_vec()), "cannot be read"),
         ("manifest.json", edited("\"slot\": ", "\"slot\": 1"), "does not match its checksum"),
-        ("manifest.json", edited("\"version\": 6", "\"version\": 9"), "is of format version 9"),
+        ("manifest.json", edited("\"version\": 7", "\"version\": 9"), "is of format version 9"),
         (
             "manifest.json",
             edited("\"draft\": ", "\"draft\": 9"),
-            "is in another draft of log format 6",
+            "is in another draft of its log format",
         ),
     ];
     for (name, contents, complaint) in faults {

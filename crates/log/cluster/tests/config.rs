@@ -25,7 +25,7 @@ fn spread(layout: &Layout, listing: &str) -> Result<Membership, LayoutError> {
 #[test]
 fn a_file_without_a_format_is_of_format_3_and_a_later_format_is_refused() {
     let text = config(&Layout::default()).to_toml();
-    let with = |line| Config::from_toml(&text.replace("\nformat = 6\n", line));
+    let with = |line| Config::from_toml(&text.replace("\nformat = 7\n", line));
     let old = with("\n").unwrap();
     assert_eq!(old.first.format.0, 3);
     assert!(!old.to_toml().contains("\nformat"), "the release that wrote it must still read it");

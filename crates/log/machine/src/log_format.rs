@@ -20,12 +20,14 @@ impl LogFormat {
     pub const V3: LogFormat = LogFormat(3);
     /// Release 0.2. It too is only replayed.
     pub const V4: LogFormat = LogFormat(4);
-    /// Release 0.3.
+    /// Release 0.3. It too is only replayed.
     pub const V5: LogFormat = LogFormat(5);
-    /// Release 0.4. An older cluster reaches it at `gridlog upgrade finish`.
+    /// Release 0.4.
     pub const V6: LogFormat = LogFormat(6);
+    /// Release 0.5. An older cluster reaches it at `gridlog upgrade finish`.
+    pub const V7: LogFormat = LogFormat(7);
     /// The format of new clusters.
-    pub const LATEST: LogFormat = LogFormat::V6;
+    pub const LATEST: LogFormat = LogFormat::V7;
 
     /// The format of a membership or a configuration that names none.
     pub const fn unnumbered() -> LogFormat {
@@ -49,23 +51,31 @@ impl fmt::Display for LogFormat {
     }
 }
 
-/// Which draft of format 6 a build has. Builds between two releases may lay that format out differently,
-/// so folders, backups, memberships and the handshake name the draft beside the format.
+/// Which draft of the latest format a build has. Builds between two releases may lay that format out
+/// differently, so folders, backups, memberships and the handshake name the draft beside the format.
+/// The numbers go on from one format to the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Draft(pub u8);
 
 impl Draft {
-    /// Release 0.4.0 has this draft, so it never changes. A change to format 6 needs a new format.
-    pub const OURS: Draft = Draft(4);
+    /// Release 0.4.0 has this draft, so it never changes.
+    const OF_FORMAT_6: Draft = Draft(4);
+    /// Raise this with each change to format 7, until that is released.
+    pub const OURS: Draft = Draft(5);
 
     /// The draft in which this build writes `format`. Earlier formats have no drafts.
     pub fn of(format: LogFormat) -> Option<Draft> {
-        (format >= LogFormat::V6).then_some(Draft::OURS)
+        match format {
+            LogFormat::V6 => Some(Draft::OF_FORMAT_6),
+            _ => (format > LogFormat::V6).then_some(Draft::OURS),
+        }
     }
 
-    /// Whether this build can use what a build of this draft has stored or sent in `format`.
+    /// Whether this build can use what a build of this draft has stored or sent in `format`. A build
+    /// with a draft of a later format writes a released one as the release does.
     pub fn check(self, format: LogFormat) -> Result<(), OtherDraft> {
-        if Draft::of(format).is_none_or(|ours| ours == self) {
+        let is_released = format < LogFormat::LATEST;
+        if Draft::of(format).is_none_or(|ours| self == ours || is_released && self.0 > ours.0) {
             Ok(())
         } else {
             Err(OtherDraft(self))
@@ -82,7 +92,7 @@ impl fmt::Display for Draft {
 /// Worded to follow "it is in".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "another draft of log format 6: draft {0}, and this program has draft {ours}; run a build of \
+    "another draft of its log format: draft {0}, and this program has draft {ours}; run a build of \
      draft {0}",
     ours = Draft::OURS
 )]
@@ -96,8 +106,8 @@ pub struct Formats {
 }
 
 impl Formats {
-    /// Those of this build. It also replays formats 3 and 4, but raises those to 5 before it serves.
-    pub const SERVED: Formats = Formats { oldest: LogFormat::V5, newest: LogFormat::LATEST };
+    /// Those of this build. It also replays formats 3 to 5, but raises those to 6 before it serves.
+    pub const SERVED: Formats = Formats { oldest: LogFormat::V6, newest: LogFormat::LATEST };
 
     pub const fn only(format: LogFormat) -> Formats {
         Formats { oldest: format, newest: format }

@@ -42,11 +42,11 @@ pub enum NodeError {
     )]
     OldReleaseRuns(String),
     #[error(
-        "{0} still runs the earlier release, in log format 4, which this program does not serve. Run \
-         `gridlog upgrade finish` under release 0.3.0 first, or stop every node before you start any \
-         with this program (see docs/upgrading.md). The folder is unchanged"
+        "{0} still runs the earlier release, in a log format that this program does not serve. Go \
+         through each release up to 0.4.0 first, with `gridlog upgrade finish` under each, or stop every \
+         node before you start any with this program (see docs/upgrading.md). The folder is unchanged"
     )]
-    Format4Runs(String),
+    OldFormatRuns(String),
     #[error(
         "{file} belongs to user {owner}, and this node runs as user {user}, who may not use it. That \
          happens after a run as root. Nothing is lost: run `chown -R {user}` on the data folder"

@@ -62,7 +62,7 @@ pub fn saved_membership(config: &Config, folder: &Path) -> Option<Arc<Membership
 }
 
 /// Refuses to join a log of a format that this release only replays, while a node of an earlier release
-/// runs. Opening the folder closes it to releases before 0.3, and this release's leader would raise the
+/// runs. Opening the folder closes it to releases before 0.4, and this release's leader would raise the
 /// format unasked. So an operator who upgrades one machine at a time is stopped while there is a way back.
 pub async fn check_old_release_has_stopped(
     config: &Config,
@@ -97,7 +97,7 @@ pub async fn check_old_release_has_stopped(
     };
     match name {
         None => Ok(()),
-        Some(name) if format == LogFormat::V4 => Err(NodeError::Format4Runs(name)),
+        Some(name) if format >= LogFormat::V4 => Err(NodeError::OldFormatRuns(name)),
         Some(name) => Err(NodeError::OldReleaseRuns(name)),
     }
 }

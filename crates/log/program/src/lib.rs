@@ -40,7 +40,7 @@ pub fn main<S: StateMachine>() -> ExitCode {
     Program::new(Machine::of::<S>()).main::<NoCommands>()
 }
 
-/// The version of gridlog and the log formats that it serves, such as `0.3.0 (log formats 5 to 6, draft 1)`.
+/// The version of gridlog and the log formats that it serves, such as `0.4.0 (log formats 5 to 6, draft 4)`.
 pub fn release() -> String {
     format!("{} (log {}, draft {})", env!("CARGO_PKG_VERSION"), Formats::SERVED, Draft::OURS)
 }

@@ -141,7 +141,7 @@ mod tests {
 
     #[test]
     fn no_constant_changes_without_a_new_format_version() {
-        assert_eq!(LogFormat::LATEST.0, 6, "record here the values that the new format has");
+        assert_eq!(LogFormat::LATEST.0, 7, "record here the values that the new format has");
         let sessions = (MAX_SESSIONS, MIN_SESSIONS, NEWCOMERS_DIVISOR, FEW_SESSIONS);
         assert_eq!(sessions, (655_360, 64, 16, 8), "{ADVICE}");
         let first_ttl_ms = ClusterSettings::INITIAL.session_ttl_ms;

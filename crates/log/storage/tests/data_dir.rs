@@ -78,13 +78,13 @@ fn a_folder_of_a_later_format_is_refused_with_advice_and_left_alone() {
 #[test]
 fn a_folder_of_another_draft_is_refused_with_advice_and_left_alone() {
     let (root, me) = (tempfile::tempdir().unwrap(), identity(1, "a"));
-    DataDir::open(root.path(), &me).unwrap().raise_format(LogFormat::V6).unwrap();
+    DataDir::open(root.path(), &me).unwrap().raise_format(LogFormat::V7).unwrap();
     DataDir::open(root.path(), &me).unwrap();
-    for (version, draft) in [(6, 0), (699, 99)] {
+    for (version, draft) in [(6, 0), (603, 3), (799, 99)] {
         let other = Format { kind: *b"identity", version }.encode(&me);
         IDENTITY_FILES.iter().for_each(|name| fs::write(root.path().join(name), &other).unwrap());
         let said = DataDir::open(root.path(), &me).unwrap_err().to_string();
-        assert!(said.contains(&format!("another draft of log format 6: draft {draft},")), "{said}");
+        assert!(said.contains(&format!("draft of its log format: draft {draft},")), "{said}");
         assert!(IDENTITY_FILES.iter().all(|it| fs::read(root.path().join(it)).unwrap() == other));
         assert_eq!(fs::read_dir(root.path()).unwrap().count(), 2);
     }

@@ -5,8 +5,8 @@
 //! need not wait for the reply: frames may follow the greeting at once.
 //!
 //! The frame ends with the [`Formats`] in which its sender serves. Messages are laid out as the log's
-//! format says, so two releases can talk if they have a format in common. A caller that serves format 6
-//! is also told the listener's [`Edition`], and leaves a log of another [`Draft`] alone.
+//! format says, so two releases can talk if they have a format in common. A caller is also told the
+//! listener's [`Edition`], and leaves a log of another [`Draft`] alone.
 
 use gridlog_protocol::codec::{self, Malformed};
 use gridlog_protocol::wire::message::MAX_MESSAGE_BYTES;
@@ -77,12 +77,12 @@ pub struct Identity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply(pub Result<Identity, Rejection>);
 
-/// What follows the formats in a reply. Release 0.3 would take it for damage, so it is not sent one.
+/// What follows the formats in a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edition {
     /// The log's format, as far as the listener knows.
     pub format: LogFormat,
-    /// That of the listener's build, whatever the log's format.
+    /// The listener's draft of the newest format that both sides serve, whatever the log's format.
     pub draft: Draft,
 }
 
@@ -264,7 +264,7 @@ impl CallerReader {
         self.listener
     }
 
-    /// The draft of the listener's build, once the reply is in. Release 0.3 has none.
+    /// The draft of the listener's build, once the reply is in.
     pub fn draft(&self) -> Option<Draft> {
         self.draft
     }

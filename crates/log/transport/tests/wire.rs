@@ -178,7 +178,7 @@ fn a_caller_whose_log_begins_from_another_state_is_refused() {
 fn releases_talk_only_if_they_serve_a_format_in_common() {
     let (greeting, reply) = (Greeting::client(None, None), Reply(Ok(LISTENER)));
     for (oldest, newest, can_talk) in
-        [(3, 4, false), (4, 4, false), (4, 5, true), (5, 6, true), (6, 7, true), (7, 8, false)]
+        [(4, 4, false), (4, 5, false), (5, 6, true), (6, 7, true), (7, 8, true), (8, 9, false)]
     {
         let formats = Formats { oldest: LogFormat(oldest), newest: LogFormat(newest) };
         let said = |body: Vec<u8>| {
@@ -195,7 +195,7 @@ fn releases_talk_only_if_they_serve_a_format_in_common() {
 }
 
 #[test]
-fn a_caller_leaves_a_listener_of_another_draft_alone_once_the_log_is_in_format_6() {
+fn a_caller_leaves_a_listener_of_another_draft_alone_once_the_log_is_in_that_format() {
     let other = Draft(Draft::OURS.0 + 1);
     let call = |format, draft| {
         let mut stream = Vec::new();
@@ -203,16 +203,21 @@ fn a_caller_leaves_a_listener_of_another_draft_alone_once_the_log_is_in_format_6
         frame::append(b"answer", &mut stream);
         read(&stream, 1).map(|frames| frames.len())
     };
-    assert_eq!(call(LogFormat::V6, Draft::OURS), Ok(1));
-    assert_eq!(call(LogFormat::V5, other), Ok(1));
-    assert_eq!(call(LogFormat::V6, other), Err(OtherDraft(other).into()));
+    assert_eq!(call(LogFormat::V7, Draft::OURS), Ok(1));
+    assert_eq!(call(LogFormat::V7, other), Err(OtherDraft(other).into()));
+    for draft in [Draft(4), Draft::OURS, other] {
+        assert_eq!(call(LogFormat::V6, draft), Ok(1));
+    }
+    assert_eq!(call(LogFormat::V6, Draft(3)), Err(OtherDraft(Draft(3)).into()));
 }
 
 #[test]
-fn release_0_3_is_not_told_the_edition() {
-    let of_release_0_3 = Formats { oldest: LogFormat::V4, newest: LogFormat::V5 };
-    assert!(Formats::SERVED.overlaps(of_release_0_3));
-    assert_eq!(Edition::for_caller(LogFormat::V6, of_release_0_3), None);
+fn release_0_4_is_told_its_own_draft_in_any_format() {
+    let of_release_0_4 = Formats { oldest: LogFormat::V5, newest: LogFormat::V6 };
+    for format in [LogFormat::V6, LogFormat::V7] {
+        let edition = Edition::for_caller(format, of_release_0_4);
+        assert_eq!(edition, Some(Edition { format, draft: Draft(4) }));
+    }
 }
 
 #[test]
@@ -222,7 +227,7 @@ fn the_greeting_is_that_of_release_0_2() {
     let (head, body) = (&bytes[..10], &bytes[10 + frame::HEADER_BYTES..]);
     let advice = "a release that greets in another way cannot be rolled out beside that one";
     // The last two bytes are the formats that are served.
-    assert_eq!((head, body), (&b"gridlog\0\x07\0"[..], &[0, 0, 0, 1, 0, 5, 6][..]), "{advice}");
+    assert_eq!((head, body), (&b"gridlog\0\x07\0"[..], &[0, 0, 0, 1, 0, 6, 7][..]), "{advice}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A world whose nodes go back and forth between two releases during its storm, while an operator
 //! tries to finish the upgrade.
 //!
-//! The old release serves only format 5, and the new one formats 5 and 6. The operator is careless, and
+//! The old release serves only format 6, and the new one formats 6 and 7. The operator is careless, and
 //! gives the order whichever nodes are still old. So old nodes meet each step of the change.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,8 +21,8 @@ use crate::oracle::{Verdict, Violation, require};
 use crate::scenario::{Scenario, pick};
 use crate::world::{Run, World};
 
-const OLD: Formats = Formats::only(LogFormat::V5);
-const NEW: Formats = Formats { oldest: LogFormat::V5, newest: LogFormat::V6 };
+const OLD: Formats = Formats::only(LogFormat::V6);
+const NEW: Formats = Formats { oldest: LogFormat::V6, newest: LogFormat::V7 };
 
 /// Which release each machine has.
 #[derive(Default)]
@@ -53,7 +53,7 @@ pub fn simulate_rolling_upgrade(seed: u64, trace: bool) -> Result<Run, Violation
     machine::take_witnessed();
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut scenario = Scenario::draw(&mut rng);
-    Arc::make_mut(&mut scenario.first).format = LogFormat::V5;
+    Arc::make_mut(&mut scenario.first).format = LogFormat::V6;
     scenario.pair_share = pick(&mut rng, [0.1, 0.5]);
     let calm_at = scenario.calm_at;
     let finish_from = Time(rng.random_range(calm_at.0 / 3..calm_at.0));

@@ -1,4 +1,4 @@
-//! A world that begins in format 3 or 4, and is raised to format 5 in the middle of its storm.
+//! A world that begins in format 3, 4 or 5, and is raised to format 6 in the middle of its storm.
 //!
 //! Until then the nodes play the earlier release, which serves in that format. Then every process ends,
 //! wherever it was, and starts again as this release. The storm goes on, so faults strike at each step of
@@ -22,7 +22,7 @@ pub fn simulate_upgrade(seed: u64, trace: bool) -> Result<Run, Violation> {
     machine::take_witnessed();
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut scenario = Scenario::draw(&mut rng);
-    let format = [LogFormat::V3, LogFormat::V4][seed as usize % 2];
+    let format = [LogFormat::V3, LogFormat::V4, LogFormat::V5][seed as usize % 3];
     Arc::make_mut(&mut scenario.first).format = format;
     scenario.pair_share = pick(&mut rng, [0.1, 0.5]);
     let upgrade_at = Time(rng.random_range(0..scenario.calm_at.0));

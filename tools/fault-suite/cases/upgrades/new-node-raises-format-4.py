@@ -1,20 +1,26 @@
 """A cluster of 0.2.0 serves a client, and each of its machines in turn gets this release, as in a rolling upgrade.
 
 A new leader would raise the format unasked, and the old nodes would exit. So each node must exit with the step that
-was missed and leave its folder as it was. An empty folder must fare alike. The log must stay in format 4, and no
+was missed and leave its folder as it was. An empty folder must fare alike. The log must stay in its format, and no
 request may fail.
 
-LAST=1 first gives the cluster release 0.3.0, without `upgrade finish`. CONTROL=1 finishes that upgrade, so the new
-nodes must join.
+LAST=1 first gives the cluster the release after its own, without `upgrade finish`. FORMAT=5 begins with 0.3.0.
+CONTROL=1 finishes the upgrade to 0.4.0, so the new nodes must join.
 """
 
 import os
 
 from harness.case import CONTROL, main, need, within
 from harness.programs import site
-from harness.releases import LAST, NEW, Steady, Stopped
+from harness.releases import FORMAT_4, FORMAT_5, LAST, NEW, Steady, Stopped
 
-STEP = "upgrade finish` under release 0.3.0"
+STEP = "Go through each release up to 0.4.0 first"
+FORMAT = 5 if CONTROL else int(os.environ.get("FORMAT", "4"))
+FIRST, SECOND = {4: (FORMAT_4, FORMAT_5), 5: (FORMAT_5, LAST)}[FORMAT]
+
+
+class Site(Stopped):
+    program = FIRST
 
 
 def is_refused(cluster, name):
@@ -36,9 +42,9 @@ def try_new_release(cluster, names):
 
 
 def scenario():
-    with Stopped() as cluster:
+    with Site() as cluster:
         cluster.start_all()
-        old = LAST if CONTROL or os.environ.get("LAST") == "1" else cluster.program
+        old = SECOND if CONTROL or os.environ.get("LAST") == "1" else cluster.program
         cluster.roll(old)
         client = Steady(cluster.client(timeout=60, program=old), "steady")
         if CONTROL:
@@ -52,7 +58,7 @@ def scenario():
             cluster.wait_until_well()
         client.go_on()
         failure, found = client.finish(), cluster.status()["format"]
-        return bool(failure) or found != (5 if CONTROL else 4), failure or f"the log is in format {found}"
+        return bool(failure) or found != FORMAT + CONTROL, failure or f"the log is in format {found}"
 
 
 main(scenario)

@@ -43,7 +43,7 @@ def scenario() -> tuple[bool, str]:
 
         cluster.program = PROGRAM
         cluster.start(*cluster.members)
-        wait_for(60, lambda: cluster.is_whole() and cluster.status().get("format") == 5, "the upgrade did not end")
+        wait_for(60, lambda: cluster.is_whole() and cluster.status().get("format") == 6, "the upgrade did not end")
         try:
             repeat = f"created={stub(cluster.gateway()[0])[0].Import(request, timeout=60).created}"
         except grpc.RpcError as error:

@@ -1,4 +1,4 @@
-"""A cluster of 0.3.0 is upgraded, backed up and restored. Its clients of 0.3.0 get the new cluster.toml.
+"""A cluster of 0.4.0 is upgraded, backed up and restored. Its clients of 0.4.0 get the new cluster.toml.
 
 They worked before the restore, and need no upgrade until the next release, so they must work after it.
 

@@ -37,10 +37,10 @@ def through_gateway(cluster):
 def novelties(cluster, clients):
     nodes = cluster.nodes().values()
     seen = {
-        "message": any(node.get("counts", {}).get("messages_of_format7") for node in nodes),
-        "record": cluster.holders(b"RECORD_7", "acceptor"),
+        "message": any(node.get("counts", {}).get("messages_of_format8") for node in nodes),
+        "record": cluster.holders(b"RECORD_8", "acceptor"),
         "result": any(client.versions[-1] >= NEW_VERSIONS for client in clients),
-        "snapshot": cluster.holders(b"HEADER_7", "replica"),
+        "snapshot": cluster.holders(b"HEADER_8", "replica"),
     }
     return [what for what, is_seen in seen.items() if is_seen]
 

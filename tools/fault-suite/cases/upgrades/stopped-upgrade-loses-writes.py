@@ -4,16 +4,17 @@ on its folders, and one replica has lost its own.
 The old journals must replay by the old rules, to the same tree and the same state on every replica, and every
 acknowledged write must be there. That must still hold after `upgrade finish` and another restart.
 
-FORMAT=3 begins with the development build, which lacks those requests. CONTROL=1 starts the old program again.
+FORMAT=3 begins with the development build, which lacks those requests, and FORMAT=5 with 0.3.0.
+CONTROL=1 starts the old program again.
 """
 
 import os
 
 from harness.case import CONTROL, main, need, within
 from harness.changed_rules import outcomes
-from harness.releases import FORMAT_3, FORMAT_4, NEW, NEW_FORMAT, Steady, Stopped
+from harness.releases import FORMAT_3, FORMAT_4, FORMAT_5, NEW, NEW_FORMAT, Steady, Stopped
 
-OLD = FORMAT_3 if os.environ.get("FORMAT") == "3" else FORMAT_4
+OLD = {"3": FORMAT_3, "4": FORMAT_4, "5": FORMAT_5}[os.environ.get("FORMAT", "4")]
 
 
 class Site(Stopped):
@@ -56,7 +57,7 @@ def scenario():
         cluster.tune(journal_floor_kib=None)
         cluster.start_all()
         cluster.client().mkdirs("/kept/below")
-        if OLD == FORMAT_4:
+        if OLD != FORMAT_3:
             outcomes(cluster, "old")
         expected = tree(cluster.client())
         clients = [Steady(unguarded(cluster.client(timeout=2)), f"steady{number}") for number in range(4)]
@@ -79,7 +80,7 @@ def scenario():
             cluster.start(*cluster.members)
             if wrong := trouble(cluster, clients, expected):
                 return True, f"after `upgrade finish`, {wrong}"
-            if (formats := [*formats, cluster.status()["format"]]) != [5, NEW_FORMAT]:
+            if (formats := [*formats, cluster.status()["format"]]) != [6, NEW_FORMAT]:
                 return True, f"the log went through the formats {formats}"
         return False, f"{len(expected)} entries and {sum(len(it.ids) for it in clients)} acknowledged files are there"
 

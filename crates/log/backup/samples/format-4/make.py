@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes `sample.tar.xz` of format 4 with the program of release 0.2.0, or of format 5 with that of 0.3.0: make.py PROGRAM OUTPUT.
+"""Makes `sample.tar.xz` of format 4 with the program of release 0.2.0, or of a later format with its release: make.py PROGRAM OUTPUT.
 
 ../README.md says what the sample holds. It uses the ports from 7400 up.
 """
@@ -150,7 +150,7 @@ def fill(session: Session) -> list[Json]:
     tops = [f"{volume}/{name}" for name in ("early", "late") for volume in VOLUMES]
     for top in tops:
         write_every_kind(session, top)
-    if json.loads(run("status --json"))["format"] == 5:
+    if json.loads(run("status --json"))["format"] >= 5:
         for volume in VOLUMES:
             write_kinds_of_format_5(session, f"{volume}/ended")
         run("member add proxy --name passing --no-wait")

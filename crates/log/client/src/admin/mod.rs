@@ -212,8 +212,7 @@ pub async fn node_status(
     }
 }
 
-/// The draft of format 6 that each member's build has. One of release 0.3, or one that does not answer, is
-/// left out.
+/// The draft that each member's build has. A member that does not answer is left out.
 pub async fn drafts(
     cluster: &ClusterWith<impl Routes>,
     membership: &Membership,

@@ -530,9 +530,9 @@ fn a_node_that_lacks_a_revocation_is_a_trouble_whoever_else_has_it() {
 
 #[test]
 fn an_upgrade_is_called_unfinished_once_every_node_is_new() {
-    let mut reports = Reports::with(|it| it.format = LogFormat::V5);
+    let mut reports = Reports::with(|it| it.format = LogFormat::V6);
     reports.expect(Severity::Ok, &["upgrade_unfinished the log"]);
-    reports.status("replica-0-0").formats.newest = LogFormat::V5;
+    reports.status("replica-0-0").formats.newest = LogFormat::V6;
     reports.expect_all_well();
 }
 

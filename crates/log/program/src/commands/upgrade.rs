@@ -84,7 +84,7 @@ fn raise(
     ensure!(
         next.format >= Formats::SERVED.oldest,
         "the log is in format {}, which this program does not serve; run `gridlog upgrade finish` \
-         under release 0.3.0 first",
+         under release 0.4.0 first",
         next.format
     );
     let (mut silent, mut older, mut of_other_drafts) = (Vec::new(), Vec::new(), Vec::new());
@@ -101,7 +101,7 @@ fn raise(
     }
     ensure!(
         of_other_drafts.is_empty(),
-        "some nodes have another draft of log format 6 than this program's draft {}: {}; run one \
+        "some nodes have another draft of log format {format} than this program's draft {}: {}; run one \
          build on every node, and give this command with it",
         Draft::OURS,
         some_of(&of_other_drafts)
@@ -164,9 +164,9 @@ mod tests {
     #[test]
     fn the_format_is_raised_only_if_every_member_has_said_that_it_serves_it() {
         assert_eq!(raise_beside(Some(Ok(Formats::SERVED))), Ok(LogFormat::LATEST));
-        let older = raise_beside(Some(Ok(Formats::only(LogFormat::V5)))).unwrap_err();
-        assert!(older.starts_with("p2 cannot serve format 6"), "{older}");
-        let formats = Formats { newest: LogFormat(7), ..Formats::SERVED };
+        let older = raise_beside(Some(Ok(Formats::only(LogFormat::V6)))).unwrap_err();
+        assert!(older.starts_with("p2 cannot serve format 7"), "{older}");
+        let formats = Formats { newest: LogFormat(8), ..Formats::SERVED };
         let newer = raise_beside(Some(Ok(formats))).unwrap_err();
         assert!(newer.ends_with("give this command with the newer release"), "{newer}");
         for down_or_added_since in [Some(Err(Error::TimedOut)), None] {

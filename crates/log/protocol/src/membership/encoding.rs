@@ -3,7 +3,7 @@
 //! ```text
 //! format 3:                          log | the other fields
 //! formats 4 and 5:          format | log | the other fields | copies | healing
-//! format 6:         format | draft | log | the other fields | copies | healing | aliases | flags
+//! formats 6 and 7:  format | draft | log | the other fields | copies | healing | aliases | flags
 //! ```
 //!
 //! Format 3 had no number, and state hashes cover its memberships' bytes, so those must stay as they
@@ -203,7 +203,8 @@ mod tests {
 
     #[test]
     fn each_format_is_read_back() {
-        for (format, log) in [3, 4, 5, 6].into_iter().flat_map(|it| logs().map(|log| (it, log))) {
+        for (format, log) in [3, 4, 5, 6, 7].into_iter().flat_map(|it| logs().map(|log| (it, log)))
+        {
             let it = membership(LogFormat(format), log);
             assert_eq!(codec::decode(&codec::encode(&it)), Ok(it));
         }
@@ -232,7 +233,7 @@ mod tests {
 
     #[test]
     fn a_node_learns_only_the_number_of_another_draft() {
-        let ours = Arc::new(membership(LogFormat::V6, Some(LogId(77))));
+        let ours = Arc::new(membership(LogFormat::LATEST, Some(LogId(77))));
         let (log, epoch, length) = (ours.log, ours.epoch, codec::encoded_bytes(&ours));
         let mut frame = codec::encode(&Envelope { log, epoch, message: Message::Membership(ours) });
         let (other, start) = (Draft(Draft::OURS.0 + 1), frame.len() - length);

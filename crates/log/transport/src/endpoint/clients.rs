@@ -6,7 +6,7 @@
 use std::collections::BinaryHeap;
 
 use gridlog_machine::cache::fetch_span;
-use gridlog_protocol::{ConnId, Formats, LogFormat, Principal};
+use gridlog_protocol::{ConnId, Formats, Principal};
 use mio::Token;
 
 use super::connection::{Connection, Key, Party};
@@ -88,10 +88,7 @@ impl Endpoint {
         if is_confined {
             socket::limit_unsent_bytes(&self.connections[key].stream.socket);
         }
-        // Release 0.3 knows of no offers.
-        if formats.newest >= LogFormat::V6 {
-            self.offer_mailboxes(key);
-        }
+        self.offer_mailboxes(key);
         self.welcome(key, Party::Client(conn), formats);
         let introduction = self.connections[key].stream.take_introduction();
         self.notices.push(Notice::ClientOpened(conn, holder, introduction));

@@ -188,8 +188,8 @@ fn a_link_whose_packets_vanish_is_dialled_afresh_until_they_get_through() {
 }
 
 #[test]
-fn two_nodes_that_are_in_different_drafts_of_format_6_make_no_link() {
-    for (format, is_linked) in [(LogFormat::V5, true), (LogFormat::V6, false)] {
+fn two_nodes_that_are_in_different_drafts_of_format_7_make_no_link() {
+    for (format, is_linked) in [(LogFormat::V6, true), (LogFormat::V7, false)] {
         let (mut a, listener) = (Node::new(1), TcpListener::bind("127.0.0.1:0").unwrap());
         listener.set_nonblocking(true).unwrap();
         a.knows(NodeId(2), listener.local_addr().unwrap());

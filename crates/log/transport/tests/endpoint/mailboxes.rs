@@ -327,19 +327,14 @@ fn a_client_that_gets_no_turn_cannot_post_without_bound() {
 }
 
 #[test]
-fn a_client_that_ignores_its_offer_is_served_by_socket_and_one_of_release_0_3_gets_none() {
+fn a_client_that_ignores_its_offer_is_served_by_socket() {
     let mut node = sidecar(limits());
-    let formats = Formats { oldest: LogFormat(4), newest: LogFormat(5) };
-    let body = framed(&codec::encode(&(Greeting::client(None, None), formats)));
-    let old = [&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &body].concat();
-    for (greeting, descriptors) in [(old, 0), (greeting(), 2)] {
-        let (mut caller, offered) = LocalCaller::offered(&mut node, &greeting);
-        assert_eq!(offered.len(), descriptors);
-        for round in 1..=20 {
-            caller.accept(&mut node, Vec::new());
-            node.endpoint.answer(caller.conn, b"x");
-            node.until(|_| caller.listen().len() == round);
-        }
+    let (mut caller, offered) = LocalCaller::offered(&mut node, &greeting());
+    assert_eq!(offered.len(), 2);
+    for round in 1..=20 {
+        caller.accept(&mut node, Vec::new());
+        node.endpoint.answer(caller.conn, b"x");
+        node.until(|_| caller.listen().len() == round);
     }
 }
 

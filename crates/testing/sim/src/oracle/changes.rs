@@ -40,7 +40,7 @@ impl Changes {
     /// not refused, unless it only raises the format to the next that is served, only changes flags, or is within the healer's limits.
     pub fn check(&self, log: &Log) -> Verdict {
         for (before, made) in log.memberships().iter().zip(&log.memberships()[1..]) {
-            let (format, epoch) = (LogFormat(before.format.0 + 1).max(LogFormat::V5), made.epoch);
+            let (format, epoch) = (LogFormat(before.format.0 + 1).max(LogFormat::V6), made.epoch);
             let upgrade = Membership { format, epoch, ..Membership::clone(before) };
             let unchanged = Membership { epoch, ..Membership::clone(before) };
             let asked = || self.asked.iter().filter(|it| asks_for(&it.next, made));
