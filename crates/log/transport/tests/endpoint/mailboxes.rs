@@ -7,8 +7,8 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use gridlog_protocol::{ConnId, Cost, Formats, LogFormat, codec};
-use gridlog_transport::handshake::{CallerReader, Greeting, MAGIC, WIRE_VERSION};
+use gridlog_protocol::{ConnId, Cost, codec};
+use gridlog_transport::handshake::{CallerReader, Greeting};
 use gridlog_transport::mailbox::{self, Bypass, Offer};
 use gridlog_transport::{Limits, local};
 use mio::unix::SourceFd;
