@@ -178,6 +178,7 @@ fn an_acceptor_that_could_not_vote_reports_no_deposit() {
 fn nothing_is_deposited_before_format_6() {
     for (format, deposits) in [(LogFormat::V5, 0), (LogFormat::V6, 1)] {
         let mut c = Cluster::formatted(ONE_PROXY);
+        c.formats.oldest = format;
         c.restart_all_with(|first| first.format = format);
         c.run_ms(1500);
         show_stalls(&mut c);

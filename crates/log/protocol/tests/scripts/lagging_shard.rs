@@ -150,6 +150,7 @@ fn a_shard_with_a_steady_lag_is_not_slowed_for_another_that_has_stopped_saving()
 fn replicas_are_not_told_of_a_half_full_log_before_format_6() {
     for (format, is_told) in [(LogFormat::V5, false), (LogFormat::V6, true)] {
         let mut c = Cluster::formatted(MAJORITY);
+        c.formats.oldest = format;
         c.restart_all_with(|first| first.format = format);
         c.host("a1").on_disk(DiskEvent::HalfFull(true));
         c.run_ms(1500);

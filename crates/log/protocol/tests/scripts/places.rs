@@ -62,6 +62,7 @@ fn no_node_names_its_machine_before_format_5() {
 #[test]
 fn containers_of_one_machine_are_joined_from_format_6_and_no_alias_is_lost_before() {
     let mut c = Cluster::new(MAJORITY);
+    c.formats.oldest = LogFormat::V5;
     c.restart_all_with(|first| first.format = LogFormat::V5);
     // `r1` stands for a node of release 0.3.0, in the container of `a1`.
     run_on(&mut c, &[("a1", "x/1"), ("r1", "x/1"), ("a2", "x/2"), ("a3", "y/1")]);

@@ -402,6 +402,7 @@ fn the_leader_counts_each_acceptor_once_in_one_column_and_only_for_its_own_assig
 fn acceptors_report_no_votes_to_a_leader_before_format_6() {
     for (format, reports) in [(LogFormat::V5, 0), (LogFormat::V6, 3)] {
         let mut c = Cluster::formatted(ONE_PROXY);
+        c.formats.oldest = format;
         c.restart_all_with(|first| first.format = format);
         c.run_ms(1500);
         c.commit("first");

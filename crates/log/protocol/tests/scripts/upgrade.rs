@@ -8,9 +8,9 @@ use gridlog_protocol::{Epoch, Formats, LogFormat};
 use crate::harness::{Cluster, Disk, GRID, MAJORITY, Reply, Sent, Shape};
 
 /// This release only replays the old format, and raises it unasked.
-const OLD: LogFormat = LogFormat::V4;
-const NEW: LogFormat = LogFormat::V5;
-/// A release that serves both waits for the operator, as this one does between formats 5 and 6.
+const OLD: LogFormat = LogFormat::V5;
+const NEW: LogFormat = LogFormat::V6;
+/// A release that serves both waits for the operator, as this one does between formats 6 and 7.
 const BOTH: Formats = Formats { oldest: OLD, newest: NEW };
 
 fn of_earlier_release(shape: Shape) -> Cluster {
@@ -56,7 +56,7 @@ fn the_earlier_release_leaves_the_format_as_it_is() {
     let mut c = of_earlier_release(MAJORITY);
     assert_eq!(c.host("l1").cx.membership.format, OLD);
     let why = c.reconfigure(|next| next.format = NEW).unwrap_err();
-    assert!(why.contains("cannot serve format 5"), "{why}");
+    assert!(why.contains("cannot serve format 6"), "{why}");
 }
 
 #[test]
@@ -74,21 +74,21 @@ fn a_release_that_serves_both_formats_waits_for_the_operator_and_never_goes_back
 }
 
 #[test]
-fn this_release_raises_format_5_only_when_it_is_told_to() {
-    let mut c = in_format(LogFormat::V5, MAJORITY);
+fn this_release_raises_format_6_only_when_it_is_told_to() {
+    let mut c = in_format(LogFormat::V6, MAJORITY);
     start_this_release(&mut c);
     c.run_ms(3000);
     c.commit("still old");
-    assert_eq!(c.host("r1").cx.membership.format, LogFormat::V5);
-    c.reconfigure(|next| next.format = LogFormat::V6).unwrap();
-    c.commit("new");
     assert_eq!(c.host("r1").cx.membership.format, LogFormat::V6);
+    c.reconfigure(|next| next.format = LogFormat::V7).unwrap();
+    c.commit("new");
+    assert_eq!(c.host("r1").cx.membership.format, LogFormat::V7);
 }
 
 #[test]
 fn a_write_that_only_the_acceptors_hold_comes_before_the_seam() {
     for (format, shape) in
-        [LogFormat::V3, OLD].into_iter().flat_map(|it| [(it, MAJORITY), (it, GRID)])
+        [LogFormat::V3, LogFormat::V4, OLD].into_iter().flat_map(|it| [(it, MAJORITY), (it, GRID)])
     {
         let mut c = in_format(format, shape);
         c.lose("a > p Accepted");
