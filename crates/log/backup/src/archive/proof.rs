@@ -188,7 +188,8 @@ impl Timeline {
     /// Whether a replay of `base` has all its partitions at the hash's slot, once it gets there.
     fn is_replayed(&self, base: &Base, hash: &StateHash) -> bool {
         let mut files = self.manifests[&base.folder].shards[0].files.iter();
-        files.all(|file| file.info.slot < hash.slot) && self.objects.epochs[&base.epoch].0 <= hash.slot
+        files.all(|file| file.info.slot < hash.slot)
+            && self.objects.epochs[&base.epoch].0 <= hash.slot
     }
 
     /// Looks in some of `segments`, which include the first few and the last. No replay passes a damaged
