@@ -12,7 +12,7 @@
 //! `timeline` lists such a subset, `plan` decides which slots it covers, and `judge` says which of those
 //! can be restored. `archiver` writes the objects, with a `follower` for each shard's journal. `moment` finds the
 //! slot of a time, `proof` the hashes that a replay must give, and `old_site` whether the cluster still serves.
-//! `prune` deletes what only old slots need.
+//! `prune` deletes what only old slots need. `sequel` reads what came after a moment that is restored.
 
 mod archiver;
 mod bases;
@@ -25,6 +25,7 @@ mod plan;
 pub(crate) mod proof;
 mod prune;
 pub(crate) mod segment;
+pub(crate) mod sequel;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timeline;
