@@ -263,6 +263,9 @@ The run on 20 million files was not repeated, so its target still counts as miss
 19 or 20 nodes sync 1.1 to 1.7 GB/s on the one disk, and p99 passes its limit. At `d7a5a05` the Xeon gave
 288,000, 540,000, 1,056,000 and 1,219,000.
 
+The manual gave these figures of builds before release 0.2.0. Moving 40 million files (2.7 GiB) under 200,000 operations a second took 33 and 43 s, and the longest gap between answers was 29 ms.
+Four shards gave 3.1 times the writes of one, and eight gave 4.6 times, sharing one disk and two proxy leaders. With the usual mix, one partition on 2 replicas of 3 lanes [saturated](one-machine-bottlenecks.md) at 250,000 to 330,000 writes a second.
+
 ### From plain MultiPaxos, one role at a time
 
 One run each of `ablation larchmont GUESS` and `ablation frontends GUESS`, with
