@@ -233,12 +233,21 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: {job: bad, severity: critical}
-            exp_annotations: {summary: "The archive lacks over 90 s of writes, which would be lost with the site."}
+            exp_annotations: {summary: "The archive lacks over 90 s of writes, which would be lost with the site, or nobody watches it."}
       - alertname: GridlogArchiveDamaged
         eval_time: 9m
         exp_alerts:
           - exp_labels: {job: bad, severity: warning}
             exp_annotations: {summary: "A recent base of the archive is damaged or incomplete."}
+
+  - name: ArchiveLate fires when nobody writes the metrics
+    interval: 30s
+    alert_rule_test:
+      - alertname: GridlogArchiveLate
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The archive lacks over 90 s of writes, which would be lost with the site, or nobody watches it."}
 
   - name: Certificates of gateways, and of clients that have shown no renewed one anywhere
     interval: 1m

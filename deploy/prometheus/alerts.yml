@@ -100,11 +100,11 @@ groups:
 
       # These two come from `gridlog archive status --metrics`, which reads only the store.
       - alert: GridlogArchiveLate
-        expr: time() - gridlog_archive_newest_seconds > 90
+        expr: time() - gridlog_archive_newest_seconds > 90 or absent(gridlog_archive_newest_seconds)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The archive lacks over 90 s of writes, which would be lost with the site."
+          summary: "The archive lacks over 90 s of writes, which would be lost with the site, or nobody watches it."
 
       - alert: GridlogArchiveDamaged
         expr: gridlog_archive_damaged_objects > 0

@@ -4,6 +4,7 @@
 //!  PLACE/CLUSTER-LOG/            one timeline, since a restored cluster uses slot numbers again
 //!    journal/SHARD/LAST-FIRST-…  a compressed segment of one shard's journal
 //!    bases/SHARD-SLOT-ID/        the manifest of a backup of one shard, whose parts are in parts/ID/
+//!    anchor                      by which replicas tell this archive from others
 //!    epochs/EPOCH-ID/            the manifest of a backup of no shard, which records one membership
 //! ```
 //!
