@@ -63,6 +63,18 @@ pub async fn catch_up(site: &Site, status: impl Fn() -> Command) -> Window {
     last.unwrap()
 }
 
+/// Whether both shards have a base from `slot` on.
+fn has_bases_after(site: &Site, slot: u64) -> bool {
+    let timeline = site.dir.path().join("vault").read_dir().unwrap().next().unwrap().unwrap();
+    let folders = timeline.path().join("bases").read_dir().unwrap().map(|it| it.unwrap().path());
+    let shards = folders.filter(|it| it.join("manifest.json").exists()).filter_map(|folder| {
+        let mut words = folder.file_name()?.to_str()?.split('-').map(str::parse::<u64>);
+        let (shard, at) = (words.next()?.ok()?, words.next()?.ok()?);
+        (at >= slot).then_some(shard)
+    });
+    std::collections::BTreeSet::from_iter(shards).len() == 2
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_archive_outlives_crashes_and_a_move_and_restores_each_moment_that_it_shows() {
     let mut old = Site::with_long_journals(&Layout { replicas: Some(3), ..sharded(2) }).await;
@@ -84,9 +96,16 @@ async fn an_archive_outlives_crashes_and_a_move_and_restores_each_moment_that_it
 
     old.move_volume("v0", 0);
     old.move_volume("v0", 1);
+    let moved = present(&old).await;
     writers.advance(5).await;
     let late = writers.steps();
     let last = catch_up(&old, || status(&old)).await;
+    assert_eq!(last.first, early.1.first, "a move has left a gap");
+    // A restart gives every shard a base. Only then does a pruner delete what is from before the moves.
+    drop(rival);
+    let rival = run(&old);
+    eventually("a new base of each shard", || has_bases_after(&old, moved)).await;
+    catch_up(&old, || status(&old)).await;
     old.refuses("restore --from vault --at latest --dir new --generation 1", "still growing");
     old.refuses(
         &format!("restore --from vault --check --at slot:{}", last.first - 1),
@@ -97,7 +116,7 @@ async fn an_archive_outlives_crashes_and_a_move_and_restores_each_moment_that_it
     drop((rival, writers));
     old.refuses("archive status vault --max-lag 1ms", "is late");
     old.refuses("restore --from vault --check", "give --at");
-    // A window that a move has ended has its last slot in the middle of that move.
+    old.run(&format!("restore --from vault --check --at slot:{moved}"));
     for slot in windows(status(&old)).iter().flat_map(|it| [it.first, it.last]) {
         old.run(&format!("restore --from vault --check --at slot:{slot}"));
     }

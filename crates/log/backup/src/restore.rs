@@ -24,6 +24,7 @@ use gridlog_storage::frame::{BadFrame, Format};
 use gridlog_storage::{Fs, RealFs};
 use indicatif::ProgressBar;
 
+use crate::archive::crossing::{Course, Transfer, file_of};
 use crate::archive::proof::{Attempt, Pending};
 use crate::archive::segment::{Packed, SEGMENT};
 use crate::archive::sequel::Sequel;
@@ -195,8 +196,7 @@ pub async fn check_volumes<S: StateMachine>(
     let replay = Replay { place, manifest, old: &manifest.config(), lanes: 1, progress };
     for copy in manifest.shards.iter().filter(|copy| unproven.contains(&copy.shard)) {
         progress.inc_length(copy.size_bytes());
-        let source_shard =
-            load::<S, _>(replay, copy, &mut Pending::default(), files.clone()).await?;
+        let source_shard = load::<S, _>(replay, copy, files.clone()).await?;
         if source_shard.snapshots(owners).is_none() {
             return Err(Error::LacksVolumes(copy.shard));
         }
@@ -291,17 +291,21 @@ impl Replay<'_> {
         scratch: &F,
         passed_over: &mut Vec<String>,
     ) -> Result<(GlobalState, Vec<Snapshot<S>>), Error> {
-        let (files, only) = (scratch.folder(&copy.shard.to_string())?, [Attempt::of(copy)]);
+        let (files, moved) = (scratch.folder(&copy.shard.to_string())?, scratch.folder("moved")?);
         let is_comparable =
             self.old.machine.version() == S::VERSION && !self.manifest.is_any_state_accepted;
-        let attempts = self.manifest.attempts.get(&copy.shard).filter(|_| is_comparable);
+        let attempts = self.manifest.attempts.get(&copy.shard);
+        let only = [attempts.map_or_else(|| Attempt::of(copy), |it| it[0].unchecked())];
+        let attempts = attempts.filter(|_| is_comparable);
         let mut failures = Vec::new();
         for attempt in attempts.map_or(&only[..], |it| it) {
             if !failures.is_empty() {
                 self.progress.inc_length(attempt.copy.size_bytes());
             }
-            let outcome = self.attempt(attempt, files.clone()).await;
-            files.list()?.iter().try_for_each(|name| files.remove(name))?;
+            let outcome = self.attempt(attempt, files.clone(), &moved).await;
+            for folder in [&files, &moved] {
+                folder.list()?.iter().try_for_each(|name| folder.remove(name))?;
+            }
             match outcome {
                 Ok(replayed) => {
                     let warning = |error: &Error| {
@@ -327,12 +331,15 @@ impl Replay<'_> {
 
     async fn attempt<S: StateMachine, F: Fs>(
         self,
-        attempt @ Attempt { copy, onward, .. }: &Attempt,
+        attempt @ Attempt { copy, onward, transfers, .. }: &Attempt,
         files: F,
+        moved: &F,
     ) -> Result<(GlobalState, Vec<Snapshot<S>>), Error> {
         let Replay { place, manifest, .. } = self;
         let mut pending = attempt.pending(manifest.slot);
-        let mut source_shard = load::<S, F>(self, copy, &mut pending, files).await?;
+        self.export::<S, F>(transfers, &files, moved).await?;
+        let course = Course::across(manifest.slot, attempt, transfers, moved);
+        let mut source_shard = load_along::<S, F>(self, copy, course, &mut pending, files).await?;
         let at = source_shard.global();
         let owners = manifest.uneven.as_ref().map_or(&at.placement().map, |it| &it.owners);
         check_whole(place, manifest, owners, copy.shard, at.slot())?;
@@ -352,6 +359,36 @@ impl Replay<'_> {
         }
         pending.finish()?;
         Ok((at, snapshots))
+    }
+
+    /// Replays the source of each transfer in the empty folder `files`, and writes its partitions to `moved`.
+    async fn export<S: StateMachine, F: Fs>(
+        self,
+        transfers: &[Transfer],
+        files: &F,
+        moved: &F,
+    ) -> Result<(), Error> {
+        for (index, Transfer { slot, epoch, partitions, source, .. }) in
+            transfers.iter().enumerate()
+        {
+            self.progress.inc_length(source.copy.size_bytes());
+            let (course, mut pending) =
+                (Course::across(*slot, source, transfers, moved), source.pending(*slot));
+            let replayed =
+                load_along::<S, F>(self, &source.copy, course, &mut pending, files.clone()).await?;
+            pending.finish()?;
+            let at = replayed.global();
+            let chunk = replayed
+                .export(partitions.clone())?
+                .filter(|_| (at.slot(), at.epoch()) == (*slot, *epoch));
+            let lacking =
+                || format!("lacks volumes that left shard {} after slot {slot}", source.copy.shard);
+            let chunk = chunk.ok_or_else(|| incoherent(self.place, lacking()))?;
+            drop(replayed);
+            files.list()?.iter().try_for_each(|name| files.remove(name))?;
+            moved.replace_file(&file_of(index), &chunk)?;
+        }
+        Ok(())
     }
 
     /// Replays an uneven backup beforehand to compare its shards, and once more if they disagree. Gives
@@ -380,8 +417,7 @@ impl Replay<'_> {
         self.progress.inc_length(self.manifest.size_bytes());
         for copy in &self.manifest.shards {
             let files = scratch.folder(&copy.shard.to_string())?;
-            let source_shard =
-                load::<S, F>(self, copy, &mut Pending::default(), files.clone()).await?;
+            let source_shard = load::<S, F>(self, copy, files.clone()).await?;
             let end = source_shard.global().last_position();
             for mut snapshot in source_shard.snapshots(owners).into_iter().flatten() {
                 visit(snapshot.partition(), end, snapshot.machine_mut());
@@ -400,9 +436,20 @@ fn lost_partitions(manifest: &Manifest) -> impl Iterator<Item = PartitionId> {
     })
 }
 
+/// Replays a shard of a plain backup, which crosses no move and has no agreed hashes.
 async fn load<S: StateMachine, F: Fs>(
+    replay: Replay<'_>,
+    copy: &ShardCopy,
+    scratch: F,
+) -> Result<SourceShard<S, F>, Error> {
+    let course = Course::to(replay.manifest.slot);
+    load_along(replay, copy, course, &mut Pending::default(), scratch).await
+}
+
+async fn load_along<S: StateMachine, F: Fs>(
     Replay { place, manifest, old, lanes, progress }: Replay<'_>,
     copy: &ShardCopy,
+    mut course: Course<F>,
     pending: &mut Pending,
     scratch: F,
 ) -> Result<SourceShard<S, F>, Error> {
@@ -438,14 +485,15 @@ async fn load<S: StateMachine, F: Fs>(
     let mut parts = pin!(stream::iter(first.map(Ok)).chain(later).peekable());
     let (mut stretch, mut stretch_bytes) = (Vec::new(), 0);
     let mut read_through = source_shard.global().slot();
-    let is_other_version = old.machine.version() != S::VERSION;
+    // What the source of a move gives is checked in its destination.
+    let is_other_version = old.machine.version() != S::VERSION && course.end == manifest.slot;
     let mut check = ReplayCheck::new(copy, is_other_version && !manifest.is_any_state_accepted);
     while let Some((part, bytes)) = parts.try_next().await? {
         let values = match (upgrade, manifest.timeline()) {
             (Some(upgrade), _) => upgrade.journal(&bytes),
             (_, Some(timeline)) if SEGMENT.is_kind_of(&bytes) => {
                 let segment = Packed::decode(&bytes, timeline, copy.shard);
-                segment.and_then(|it| it.values_between(read_through, manifest.slot))
+                segment.and_then(|it| it.values_between(read_through, course.end))
             }
             _ => format_2::journal(&bytes),
         };
@@ -459,7 +507,7 @@ async fn load<S: StateMachine, F: Fs>(
             continue;
         }
         check.on_slots(source_shard.global().slot(), stretch.iter().flatten());
-        let hashes = source_shard.replay(std::mem::take(&mut stretch));
+        let hashes = course.replay(&mut source_shard, std::mem::take(&mut stretch))?;
         check.on_hashes(&hashes).and_then(|()| pending.compare(&hashes))?;
         stretch_bytes = 0;
     }

@@ -128,6 +128,7 @@ fn any_slot_of_an_archive_restores_to_the_state_that_the_cluster_had() {
         "archive_times_refused",
         "archive_writes_lost",
         "archivers_killed",
+        "archives_restored_across_a_move",
         "archives_restored_in_a_move",
         "archives_with_gaps",
         "pruners_killed",

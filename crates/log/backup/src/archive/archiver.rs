@@ -174,10 +174,11 @@ impl<S: Source> Archiver<'_, S> {
 
     async fn follow_until_the_log_changes(&self, wanted: &[ShardId]) -> Result<(), Error> {
         let (mut followed, mut tasks) = (BTreeSet::new(), FuturesUnordered::new());
+        let first = self.membership().shards();
         loop {
             for shard in self.membership().shards() {
                 if (wanted.is_empty() || wanted.contains(&shard)) && followed.insert(shard) {
-                    tasks.push(self.follow(shard));
+                    tasks.push(self.follow(shard, first.contains(&shard)));
                 }
             }
             let until_failure = async {
@@ -214,8 +215,8 @@ impl<S: Source> Archiver<'_, S> {
     }
 
     /// Ends when the shard is removed.
-    async fn follow(&self, shard: ShardId) -> Result<(), Error> {
-        let follower = &Follower::new(self, shard);
+    async fn follow(&self, shard: ShardId, may_have_base: bool) -> Result<(), Error> {
+        let follower = &Follower::new(self, shard, may_have_base);
         let storing = pin!(try_join5(
             follower.read_journal(),
             follower.store_journal(),

@@ -85,8 +85,9 @@ impl<S: Source> Follower<'_, S> {
         }
     }
 
+    /// A shard without partitions gets a base too, from which a restore can cross its first move.
     fn can_take_base(&self) -> bool {
-        self.archiver.is_owner(self.shard) && self.furthest().is_some()
+        self.replicas.borrow().values().any(|it| it.is_settled)
     }
 
     /// Returns after `rest` at the earliest. A base that would only shorten a restore waits `longer` than that,
@@ -137,6 +138,7 @@ impl<S: Source> Follower<'_, S> {
             Manifest { id: timeline.clone(), ..plan.manifest(slot, vec![copy], membership) };
         manifest.places = source.register(place, &manifest).await;
         archiver.add(&folder, &manifest).await?;
+        self.may_have_base.set(false);
         {
             let Objects { bases, segments, .. } = &mut *archiver.objects.borrow_mut();
             bases.retain(|it| it.shard != shard || it.folder == folder);

@@ -47,20 +47,26 @@ pub(super) struct Follower<'a, S> {
     /// How often a replica has been found to have diverged, and the replicas that still have.
     pub divergences: Cell<u64>,
     diverged: RefCell<BTreeSet<NodeId>>,
+    /// Whether the store may have a base from an earlier process, on which its segments lead on.
+    pub may_have_base: Cell<bool>,
     uploads: Repeater,
+    is_uploading: Cell<bool>,
     pub round: Duration,
 }
 
 /// What the last visit to a replica found.
 pub(super) struct Replica {
-    pub durable: Slot,
+    /// About where its journal ends.
+    pub end: Slot,
+    /// Whether its files are of the present membership, and so have all the partitions that have moved to it.
+    pub is_settled: bool,
     /// How long it took to answer a question that asks for no slots.
     pub round_trip: Duration,
     state_hashes: Vec<StateHash>,
 }
 
 impl<'a, S: Source> Follower<'a, S> {
-    pub fn new(archiver: &'a Archiver<'a, S>, shard: ShardId) -> Self {
+    pub fn new(archiver: &'a Archiver<'a, S>, shard: ShardId, may_have_base: bool) -> Self {
         let (stored, stored_bytes, replicas, unstored, divergences, diverged) = Default::default();
         let round = archiver.task.pace.round;
         let uploads = Repeater::new(round);
@@ -73,18 +79,20 @@ impl<'a, S: Source> Follower<'a, S> {
             unstored,
             divergences,
             diverged,
+            may_have_base: may_have_base.into(),
             uploads,
+            is_uploading: false.into(),
             round,
         }
     }
 
     /// Has every replica keep the journal that is not stored yet, and notes how far each has come.
-    /// It ends when the shard is removed.
+    /// It ends once the shard has been removed and its last slots are stored, since those lead to its last handover.
     pub async fn watch_replicas(&self) {
         let (mut watched, mut watches) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
             let members = Vec::from_iter(self.archiver.membership().replicas_of(self.shard));
-            if members.is_empty() {
+            if members.is_empty() && self.unstored.borrow().is_empty() && !self.is_uploading.get() {
                 return;
             }
             let new = members.into_iter().filter(|&node| watched.insert(node));
@@ -117,7 +125,11 @@ impl<'a, S: Source> Follower<'a, S> {
         connection: &mut Option<S::Connection>,
     ) -> Result<(), admin::Error> {
         let (source, mut round_trip) = (self.archiver.source, Duration::ZERO);
-        let ReplicaStatus { durable, state_hashes, .. } = self.status_of(node).await?;
+        let ReplicaStatus { applied, durable, on_disk, state_hashes, .. } =
+            self.status_of(node).await?;
+        // While partitions move to a replica, its journal goes on and its durable slot does not.
+        let is_settled = on_disk >= self.archiver.membership().since;
+        let end = if is_settled { durable } else { applied };
         // A replica that was told too early a slot would give up what it has kept.
         if self.stored.get().is_some() {
             let connection = match connection {
@@ -128,7 +140,9 @@ impl<'a, S: Source> Follower<'a, S> {
             source.ask(connection, self.question(None), self.answer_wait()).await?;
             round_trip = source.reader().now() - began;
         }
-        self.replicas.borrow_mut().insert(node, Replica { durable, round_trip, state_hashes });
+        self.replicas
+            .borrow_mut()
+            .insert(node, Replica { end, is_settled, round_trip, state_hashes });
         Ok(())
     }
 
@@ -175,7 +189,7 @@ impl<'a, S: Source> Follower<'a, S> {
 
     /// The last slot that some replica is known to have.
     pub fn furthest(&self) -> Option<Slot> {
-        self.replicas.borrow().values().map(|it| it.durable).max()
+        self.replicas.borrow().values().map(|it| it.end).max()
     }
 
     /// Fills [`unstored`](Self::unstored), beginning where the archive ends.
@@ -221,7 +235,9 @@ impl<'a, S: Source> Follower<'a, S> {
                 Some(gap) if gap.values.is_empty() => self.stored.set(Some(gap.after)),
                 Some(_) => {
                     due = clock.now() + self.round;
+                    self.is_uploading.set(true);
                     self.store(pages).await?;
+                    self.is_uploading.set(false);
                 }
             }
         }
@@ -274,7 +290,13 @@ impl<'a, S: Source> Follower<'a, S> {
     /// that takes to reach a slot which a replica has, so it needs no other machine's clock.
     pub async fn watch_lag(&self) -> Result<Infallible, Error> {
         let (archiver, clock) = (self.archiver, self.archiver.source.reader());
-        let restorable = || archiver.reach_of(self.shard).or(self.stored.get()).unwrap_or_default();
+        let restorable = || {
+            // A move is no lag, since the source's objects have the partitions. The source's follower watches those.
+            let objects = archiver.objects.borrow();
+            let base = objects.bases.iter().rfind(|it| it.shard == self.shard);
+            let earlier = self.stored.get().filter(|_| self.may_have_base.get());
+            base.map(|it| objects.reach_after(it, Slot::MAX)).or(earlier).unwrap_or_default()
+        };
         loop {
             // Even an idle log gains slots, so replicas that cannot be reached count as lag too.
             let awaited = self.furthest().unwrap_or_default().max(restorable().next());

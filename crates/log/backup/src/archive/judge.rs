@@ -214,9 +214,10 @@ impl Timeline {
         let end_ms = later().map(|it| it.earliest_ms).chain(taken).max()?;
         let is_far =
             self.newest_segment().is_some_and(|it| end_ms > it.latest_ms + SHARDS_APART_MS);
+        let reaches = objects.reaches();
         let passes = |shard: ShardId| {
             let mut bases = objects.bases.iter().filter(|it| it.shard == shard);
-            bases.any(|it| it.slot <= newest.next() && objects.reach(it) > newest)
+            bases.any(|it| it.slot <= newest.next() && reaches[&it.folder] > newest)
         };
         let shard = owners.iter().copied().find(|&it| !passes(it)).or(owners.first().copied())?;
         (all_go_on || is_far).then_some(Shortfall::Hole { shard, newest, end })

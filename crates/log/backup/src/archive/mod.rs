@@ -11,12 +11,14 @@
 //! Objects are only added, under names that nobody else chooses, and each after all that it depends
 //! on. So whatever crashes, second archivers and pruners do, a reader sees some subset of true objects.
 //! `timeline` lists such a subset, `plan` decides which slots it covers, and `judge` says which of those
-//! can be restored. `archiver` writes the objects, with a `follower` for each shard's journal. `moment` finds the
+//! can be restored. `archiver` writes the objects, with a `follower` for each shard, which reads `pages` and
+//! takes `bases`. `crossing` replays a shard across moves. `moment` finds the
 //! slot of a time, `proof` the hashes that a replay must give, and `old_site` whether the cluster still serves.
 //! `prune` deletes what only old slots need. `sequel` reads what came after a moment that is restored.
 
 mod archiver;
 mod bases;
+pub(crate) mod crossing;
 mod follower;
 mod judge;
 mod moment;

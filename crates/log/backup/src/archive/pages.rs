@@ -208,9 +208,9 @@ impl<'f, 'a, S: Source> Pages<'f, 'a, S> {
             !lacking.contains(node) && asked.iter().all(|it| it.node != **node)
         });
         let likely =
-            untried.clone().filter(|it| it.1.durable > *end || Some(*it.0) == self.last_source);
+            untried.clone().filter(|it| it.1.end > *end || Some(*it.0) == self.last_source);
         let is_first_try = lacking.is_empty() && asked.is_empty();
-        let furthest = untried.filter(|_| is_first_try).max_by_key(|it| it.1.durable);
+        let furthest = untried.filter(|_| is_first_try).max_by_key(|it| it.1.end);
         Some(*likely.min_by_key(|it| self.expected_wait(*it.0)).or(furthest)?.0)
     }
 

@@ -6,10 +6,11 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gridlog_protocol::wire::status::StateHash;
-use gridlog_protocol::{ShardId, Slot};
+use gridlog_protocol::{Epoch, ShardId, Slot};
 
+use super::crossing::Transfer;
 use super::judge::SEGMENTS_AT_ONCE;
-use super::plan::Base;
+use super::plan::{Base, Handover};
 use super::segment::Segment;
 use super::{ArchiveError, Timeline};
 use crate::manifest::ShardCopy;
@@ -30,6 +31,9 @@ pub(crate) struct Attempt {
     hashes: Vec<StateHash>,
     /// The segments from the restored slot to the last of those hashes.
     pub onward: Vec<Part>,
+    /// The slot of the base, and in order the moves since then that the replay depends on.
+    pub base_slot: Slot,
+    pub transfers: Vec<Transfer>,
 }
 
 /// The hashes that a replay has yet to give.
@@ -43,7 +47,20 @@ pub(crate) struct Pending {
 impl Attempt {
     /// Replays `copy`, and demands no agreed hash.
     pub fn of(copy: &ShardCopy) -> Attempt {
-        Attempt { copy: copy.clone(), hashes: Vec::new(), onward: Vec::new() }
+        let (hashes, onward, base_slot, transfers) = Default::default();
+        Attempt { copy: copy.clone(), hashes, onward, base_slot, transfers }
+    }
+
+    /// The same replay, which demands no agreed hash.
+    pub fn unchecked(&self) -> Attempt {
+        let transfers = self.transfers.iter();
+        let transfers =
+            transfers.map(|it| Transfer { source: it.source.unchecked(), ..it.clone() });
+        Attempt {
+            base_slot: self.base_slot,
+            transfers: transfers.collect(),
+            ..Attempt::of(&self.copy)
+        }
     }
 
     pub fn pending(&self, restored: Slot) -> Pending {
@@ -78,6 +95,11 @@ impl Pending {
 }
 
 impl Manifest {
+    /// Whether a restore of this moment of an archive replays some shard across a move to it.
+    pub fn crosses_a_move(&self) -> bool {
+        self.attempts.values().any(|it| !it[0].transfers.is_empty())
+    }
+
     /// The shards of an archive's moment that no agreed hash covers to the end, each with the last
     /// slot that one does cover.
     pub fn unproven_ends(&self) -> impl Iterator<Item = (ShardId, Option<Slot>)> {
@@ -119,7 +141,8 @@ impl Timeline {
         let own = objects.bases.iter().filter(|it| it.shard == shard && it.slot <= slot);
         let mut bases = Vec::from_iter(own.filter(|it| !objects.unproven.contains(&it.folder)));
         bases.sort_by_key(|it| std::cmp::Reverse(it.slot));
-        bases.retain(|it| objects.reach(it) >= slot);
+        let reaches = objects.reaches();
+        bases.retain(|it| reaches[&it.folder] >= slot);
         let has_hash = |base: &&Base| self.first_hashes.contains_key(&base.folder);
         let is_alone = |base: &&Base| self.replicas_at(base) == 1;
         if bases.iter().any(|it| has_hash(it) || is_alone(it)) {
@@ -127,22 +150,52 @@ impl Timeline {
         }
         // The journal around the slot is the same for all of them.
         let (before, after) = self.hashes_around(bases[0], slot).await?;
-        let attempts = bases.into_iter().take(MOST_ATTEMPTS).map(|base| {
-            let is_comparable = self.comparable_with(base);
-            let mut copy = self.manifests[&base.folder].shards[0].clone();
-            copy.journal.extend(objects.journal(base, slot).map(|it| it.part_of(&self.name)));
+        let mut attempts = Vec::new();
+        for base in bases.into_iter().take(MOST_ATTEMPTS) {
             let first = self.first_hashes.get(&base.folder).copied();
             let first = first.filter(|first| after.is_none_or(|it| first.slot <= it.slot));
-            let mut hashes = Vec::from_iter([first, before, after].into_iter().flatten());
-            hashes.retain(is_comparable);
-            hashes.sort_by_key(|it| it.slot);
-            hashes.dedup_by_key(|it| it.slot);
-            copy.state_hash = hashes.iter().rfind(|it| it.slot <= slot).copied();
-            let end = hashes.last().map(|it| it.slot).unwrap_or_default();
-            let onward = objects.journal(base, end).filter(|it| end > slot && it.last > slot);
-            Attempt { copy, hashes, onward: onward.map(|it| it.part_of(&self.name)).collect() }
-        });
-        Ok(attempts.collect())
+            let attempt = self.attempt(base, slot, [first, before, after]);
+            attempts.push(Attempt { transfers: self.transfers(base, slot).await?, ..attempt });
+        }
+        Ok(attempts)
+    }
+
+    /// Replays `base` to `slot`, and compares it with those of `hashes` that it can give.
+    fn attempt(&self, base: &Base, slot: Slot, hashes: [Option<StateHash>; 3]) -> Attempt {
+        let objects = &self.objects;
+        let mut copy = self.manifests[&base.folder].shards[0].clone();
+        copy.journal.extend(objects.journal(base, slot).map(|it| it.part_of(&self.name)));
+        let mut hashes = Vec::from_iter(hashes.into_iter().flatten());
+        hashes.retain(self.comparable_with(base, slot));
+        hashes.sort_by_key(|it| it.slot);
+        hashes.dedup_by_key(|it| it.slot);
+        copy.state_hash = hashes.iter().rfind(|it| it.slot <= slot).copied();
+        let end = hashes.last().map(|it| it.slot).unwrap_or_default();
+        let onward = objects.journal(base, end).filter(|it| end > slot && it.last > slot);
+        let onward = onward.map(|it| it.part_of(&self.name)).collect();
+        Attempt { copy, hashes, onward, base_slot: base.slot, transfers: Vec::new() }
+    }
+
+    /// A source's replay ends before its handover. The destination's hashes after that check what it has given.
+    async fn transfers(&self, base: &Base, slot: Slot) -> Result<Vec<Transfer>, Error> {
+        let mut transfers = Vec::new();
+        for (Handover { slot, epoch, from, to }, base) in self.objects.crossings(base, slot) {
+            let (slot, map) = (slot.previous(), &self.objects.epochs[&epoch].1.map);
+            let epoch = Epoch(epoch.0 - 1);
+            let had = self.objects.epochs[&epoch].1.map.held_by(from);
+            let first = self.first_hashes.get(&base.folder).copied().filter(|it| it.slot <= slot);
+            let (before, _) = self.hashes_around(base, slot).await?;
+            let mut source = self.attempt(base, slot, [first, before, None]);
+            source.copy.state_hash = None;
+            transfers.push(Transfer {
+                slot,
+                epoch,
+                to,
+                partitions: had.intersection(&map.held_by(to)),
+                source,
+            });
+        }
+        Ok(transfers)
     }
 
     /// How many replicas the shard had when this base was copied.
@@ -157,11 +210,11 @@ impl Timeline {
         slot: Slot,
     ) -> Result<(Option<StateHash>, Option<StateHash>), Error> {
         let (mut earlier, is_comparable) =
-            (Vec::from_iter(self.objects.journal(base, slot)), self.comparable_with(base));
+            (Vec::from_iter(self.objects.journal(base, slot)), self.comparable_with(base, slot));
         earlier.reverse();
         earlier.truncate(SEGMENTS_IN_A_ROW);
         let before = self.search(&earlier, |it| it.slot <= slot && is_comparable(it)).await?;
-        let later = self.objects.journal(base, self.objects.reach(base));
+        let later = self.objects.journal(base, self.objects.reach_after(base, slot));
         let later = Vec::from_iter(later.filter(|it| it.last >= slot));
         Ok((before, self.search(&later, |it| it.slot >= slot && is_comparable(it)).await?))
     }
@@ -176,12 +229,12 @@ impl Timeline {
             return Ok(None);
         }
         let journal = Vec::from_iter(self.objects.journal(base, self.objects.reach(base)));
-        self.search(&journal, self.comparable_with(base)).await
+        self.search(&journal, self.comparable_with(base, base.slot)).await
     }
 
-    /// Tells whether a replay of `base` can be compared with a hash.
-    fn comparable_with(&self, base: &Base) -> impl Fn(&StateHash) -> bool {
-        let reach = self.objects.reach(base);
+    /// Tells whether a replay of `base` to `slot` can be compared with a hash. Beyond `slot` it crosses no move.
+    fn comparable_with(&self, base: &Base, slot: Slot) -> impl Fn(&StateHash) -> bool {
+        let reach = self.objects.reach_after(base, slot);
         move |hash| hash.slot <= reach && self.is_replayed(base, hash)
     }
 

@@ -3,18 +3,20 @@
 
 use std::{io, thread};
 
+use bytes::Bytes;
 use gridlog_execution::{GlobalState, Snapshot};
 use gridlog_protocol::wire::catch_up::FileInfo;
+use gridlog_protocol::wire::migration::Wanted;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::wire::value::Value;
-use gridlog_protocol::{ShardId, ShardMap, Slot, StateMachine};
+use gridlog_protocol::{PartitionSet, ShardId, ShardMap, Slot, StateMachine};
 use gridlog_storage::Fs;
 use gridlog_storage::checkpoint::{Files, Floors, Incoming, Manifest};
 use serde::de::DeserializeOwned;
 
 use super::checkpointer::Checkpointer;
-use crate::Setup;
 use crate::job::{Event, Job};
+use crate::{Setup, Tuning};
 
 /// A shard of the old cluster. The caller supplies a checkpoint's files, loads them, and replays
 /// the slots that follow.
@@ -78,6 +80,18 @@ impl<S: StateMachine, F: Fs> SourceShard<S, F> {
         let complete =
             parts.chunk_by(|a, b| a.slot == b.slot).filter(|it| it.len() == lanes.count());
         complete.map(StateHash::sum).collect()
+    }
+
+    /// Encodes these partitions as for a move to another shard. Gives `None` if it has none of them.
+    pub fn export(&self, partitions: PartitionSet) -> io::Result<Option<Bytes>> {
+        let wanted = Wanted::Partitions { partitions, since: Slot::default() };
+        let in_one_chunk = Tuning { migration_chunk_bytes: u64::MAX, ..Tuning::default() };
+        Ok(self.checkpointer.lanes.export(wanted, &in_one_chunk)?.map(|chunk| chunk.bytes))
+    }
+
+    /// Takes partitions that are moving to this shard, which their source has exported at the same slot.
+    pub fn import(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.checkpointer.lanes.import(chunk)
     }
 
     /// The [`StateHash::state`] of what has been replayed so far.

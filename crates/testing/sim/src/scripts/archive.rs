@@ -316,11 +316,21 @@ impl Site {
         let windows = whole.windows();
         self.check_a_time(&whole).await?;
         self.io.count("archives_with_gaps", (windows.len() > 1).into());
-        // A wrong rule shows soonest at the ends of a window.
+        let handovers = |env: &mut Env| {
+            let pairs = env.oracle.log.memberships().windows(2);
+            Vec::from_iter(
+                pairs.filter(|it| it[0].placement.map != it[1].placement.map).map(|it| it[1].since),
+            )
+        };
+        let mut handovers = self.io.env(handovers).await;
+        // A wrong rule shows soonest at the ends of a window, and just after a move.
         let draw = move |rng: &mut SmallRng| {
             let &Window { first, last, .. } = windows.choose(rng)?;
             let inside = Slot(rng.random_range(first.0..=last.0));
-            Some((pick(rng, [first, last, inside, inside]), rng.random()))
+            handovers.retain(|it| (first..=last).contains(it));
+            let moved =
+                handovers.choose(rng).map_or(inside, |it| last.min(it.plus(pick(rng, [0, 1, 20]))));
+            Some((pick(rng, [first, last, inside, moved, moved]), rng.random()))
         };
         let Some((slot, is_whole)) = self.draw(draw).await else { return Ok(false) };
         let extent = if is_whole { Extent::Whole } else { Extent::From(slot) };
@@ -332,6 +342,7 @@ impl Site {
             let is_moving = env.oracle.log.membership_at(slot).placement.target.is_some();
             env.count("archives_restored_in_a_move", is_moving.into());
             let (manifest, acknowledged) = (manifest.expect("it is sound"), Position::default());
+            env.count("archives_restored_across_a_move", manifest.crosses_a_move().into());
             env.backups.push(Backup { place, manifest, config: config(env), acknowledged });
         });
         Ok(true)

@@ -14,7 +14,7 @@ const HISTORY: [(u64, u16, Option<u16>); 5] =
     [(0, 0, None), (2, 0, Some(1)), (4, 1, None), (5, 1, Some(0)), (6, 0, None)];
 const SEGMENTS: [(u16, u64, u64); 7] =
     [(0, 1, 2), (0, 3, 3), (0, 3, 5), (0, 4, 6), (0, 7, 8), (1, 2, 4), (1, 5, 6)];
-const BASES: [(u16, u64); 5] = [(0, 1), (0, 3), (0, 7), (1, 4), (1, 5)];
+const BASES: [(u16, u64); 6] = [(0, 1), (0, 3), (0, 7), (1, 1), (1, 4), (1, 5)];
 
 fn epoch_at(slot: u64) -> usize {
     HISTORY.iter().rposition(|it| it.0 <= slot).unwrap()
@@ -53,18 +53,20 @@ fn all_subsets() -> impl Iterator<Item = Objects> {
     (0..1 << (SEGMENTS.len() + BASES.len())).map(subset)
 }
 
-/// The slots whose writes the partition has after the replay. Every slot writes to it.
-fn replay(plan: &Plan, owner_at: impl Fn(u64) -> u16, slot: u64) -> Vec<u64> {
-    let owner = owner_at(slot);
-    let Some((base, journal)) = plan.shards.iter().find(|it| it.0.shard == ShardId(owner)) else {
-        return Vec::new();
-    };
-    let mut writes = Vec::from_iter((1..=base.slot.0).filter(|_| owner_at(base.slot.0) == owner));
+/// The slots whose writes the partition has after a replay of `base`. Every slot writes to it.
+fn replay(objects: &Objects, base: &Base, owner_at: fn(u64) -> u16, slot: u64) -> Vec<u64> {
+    let is_owned = |slot| owner_at(slot) == base.shard.0;
+    let crossings = objects.crossings(base, Slot(slot));
+    let mut writes = Vec::from_iter((1..=base.slot.0).filter(|_| is_owned(base.slot.0)));
     let mut applied = base.slot.0;
-    for next in journal.iter().flat_map(|it| it.first.0..=it.last.0) {
+    for next in objects.journal(base, Slot(slot)).flat_map(|it| it.first.0..=it.last.0) {
         if applied < next && next <= slot {
             applied = next;
-            if owner_at(next) == owner { writes.push(next) } else { writes.clear() }
+            let arrival = crossings.iter().find(|(it, _)| (it.slot.0, it.to) == (next, base.shard));
+            if let Some((_, source)) = arrival.filter(|_| !is_owned(next - 1)) {
+                writes = replay(objects, source, owner_at, next - 1);
+            }
+            if is_owned(next) { writes.push(next) } else { writes.clear() }
         }
     }
     writes
@@ -82,8 +84,11 @@ fn every_plan_from_every_subset_gives_the_true_state_and_the_windows_list_them()
             let Some(plan) = plan else { continue };
             let writes = Vec::from_iter(1..=slot);
             assert_eq!(plan.epoch.0 as usize, epoch_at(slot), "{plan:?}");
-            assert_eq!(replay(&plan, |_| 0, slot), writes, "{plan:?}");
-            assert_eq!(replay(&plan, |at| HISTORY[epoch_at(at)].1, slot), writes, "{plan:?}");
+            for owner_at in [|_| 0, |at| HISTORY[epoch_at(at)].1] as [fn(u64) -> u16; 2] {
+                let (base, _) =
+                    plan.shards.iter().find(|it| it.0.shard.0 == owner_at(slot)).unwrap();
+                assert_eq!(replay(&objects, base, owner_at, slot), writes, "{plan:?}");
+            }
             restores += 1;
         }
     }
@@ -91,8 +96,17 @@ fn every_plan_from_every_subset_gives_the_true_state_and_the_windows_list_them()
 }
 
 #[test]
-fn a_move_leaves_a_gap_from_its_switch_to_the_destinations_next_base() {
-    assert_eq!(subset(u32::MAX).windows(), [Slot(1)..=Slot(5), Slot(7)..=Slot(8)]);
+fn a_move_leaves_a_gap_only_if_its_source_does_not_reach_the_handover() {
+    let mut objects = subset(u32::MAX);
+    objects.bases.retain(|it| it.slot == Slot(1));
+    assert_eq!(
+        (objects.windows(), objects.kept_from(Slot(8)).bases.len()),
+        (vec![Slot(1)..=Slot(8)], 2)
+    );
+    objects = subset(u32::MAX);
+    objects.bases.retain(|it| it.folder != "1 5");
+    objects.segments.retain(|it| (it.shard, it.first) != (ShardId(1), Slot(5)));
+    assert_eq!(objects.windows(), [Slot(1)..=Slot(4), Slot(7)..=Slot(8)]);
 }
 
 #[test]
