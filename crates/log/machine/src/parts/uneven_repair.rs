@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Parts;
 use crate::StateMachine;
-use crate::uneven::{Disputed, Duplicate, Items};
+use crate::uneven::{Disputed, Duplicate, Items, NewIds, Unused};
 
 /// Makes partitions agree again when they are restored as of different positions. A machine needs
 /// this part only if it has an invariant that spans partitions.
@@ -27,15 +27,15 @@ pub trait UnevenRepair: StateMachine {
     }
 
     /// Is given the [`claims`](Self::claims) of all partitions of an uneven backup, after
-    /// [`reconcile`](Self::reconcile).
-    fn settle_claims(&mut self, _claims: &[Vec<u8>]) {}
+    /// [`reconcile`](Self::reconcile). Whatever it has to make up takes its ID or version from `unused`.
+    fn settle_claims(&mut self, _claims: &[Vec<u8>], _unused: &mut Unused) {}
 
     /// Lists the IDs that must be unique across partitions, each with a hash of what it stands for.
     /// In an uneven backup, something that was being moved may be in two places under one ID.
     fn add_unique_ids(&self, _ids: &mut Vec<(u64, u64)>) {}
 
     /// Replaces the IDs that stand for more than one thing in an uneven backup.
-    fn replace_ids(&mut self, _ambiguous: &BTreeSet<u64>) {}
+    fn replace_ids(&mut self, _new_ids: &NewIds) {}
 
     /// Lists the items that only one partition may have. It is for those that are too many for
     /// [`add_unique_ids`](Self::add_unique_ids), or of which one copy must keep its ID.
@@ -58,9 +58,9 @@ pub struct RepairCalls<S> {
     pub add_shared_state: fn(&S, &mut BTreeMap<String, u64>),
     pub reconcile: fn(&mut S, &BTreeSet<String>),
     pub claims: fn(&S) -> Option<Vec<u8>>,
-    pub settle_claims: fn(&mut S, &[Vec<u8>]),
+    pub settle_claims: fn(&mut S, &[Vec<u8>], &mut Unused),
     pub add_unique_ids: fn(&S, &mut Vec<(u64, u64)>),
-    pub replace_ids: fn(&mut S, &BTreeSet<u64>),
+    pub replace_ids: fn(&mut S, &NewIds),
     pub items: fn(&S) -> Vec<Items>,
     pub resolve_duplicates: fn(&mut S, &[Duplicate], &mut Disputed),
 }
@@ -70,7 +70,7 @@ impl<S: StateMachine> RepairCalls<S> {
         add_shared_state: |_, _| {},
         reconcile: |_, _| {},
         claims: |_| None,
-        settle_claims: |_, _| {},
+        settle_claims: |_, _, _| {},
         add_unique_ids: |_, _| {},
         replace_ids: |_, _| {},
         items: |_| Vec::new(),

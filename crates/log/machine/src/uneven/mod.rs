@@ -29,12 +29,33 @@ pub struct Disputed {
     pub repairs: Vec<String>,
 }
 
+/// For each ID that stands for several things, and the hash of one of them, that thing's new ID.
+pub type NewIds = BTreeMap<(u64, u64), Position>;
+
+/// One partition's share of the positions that no command has had or will have. All later commands' are greater.
+///
+/// The shares are interleaved, so hosts that repair the partitions in different orders give out the same.
+pub struct Unused(Position);
+
+impl Unused {
+    const PARTITIONS: u64 = 1 << u16::BITS;
+
+    fn of(partition: PartitionId, last_unused: Position) -> Unused {
+        Unused(Position(last_unused.0 - u64::from(partition.0)))
+    }
+
+    pub fn take(&mut self) -> Position {
+        let next = Position(self.0.0 - Unused::PARTITIONS);
+        std::mem::replace(&mut self.0, next)
+    }
+}
+
 /// What the partitions disagree about, and all that is needed to settle it.
 struct Verdict {
     /// See [`add_shared_state`](crate::parts::UnevenRepair::add_shared_state).
     disputed: BTreeSet<String>,
     /// See [`add_unique_ids`](crate::parts::UnevenRepair::add_unique_ids).
-    ambiguous: BTreeSet<u64>,
+    ambiguous: Vec<(u64, u64)>,
     /// See [`claims`](crate::parts::UnevenRepair::claims).
     claims: Vec<Vec<u8>>,
 }
@@ -48,6 +69,9 @@ pub struct Settlement {
 
 pub struct Repairs {
     verdict: Verdict,
+    new_ids: NewIds,
+    /// The highest position that neither a duplicate nor a new ID has taken.
+    last_unused: Position,
     duplicates: BTreeMap<PartitionId, Vec<Duplicate>>,
     report: Disputed,
 }
@@ -69,7 +93,7 @@ impl Comparison {
         ids.sort_unstable();
         ids.dedup();
         let repeated = ids.chunk_by(|a, b| a.0 == b.0).filter(|meanings| meanings.len() > 1);
-        let ambiguous = repeated.map(|meanings| meanings[0].0).collect();
+        let ambiguous = repeated.flatten().copied().collect();
         let disputed = BTreeSet::from_iter(totals.into_keys());
         inventory.remove(&disputed);
         Settlement { verdict: Verdict { disputed, ambiguous, claims }, inventory }
@@ -77,9 +101,9 @@ impl Comparison {
 }
 
 impl Verdict {
-    fn settle<S: StateMachine>(&self, partition: &mut S) {
+    fn settle<S: StateMachine>(&self, partition: &mut S, mut unused: Unused) {
         (S::PARTS.uneven_repair.reconcile)(partition, &self.disputed);
-        (S::PARTS.uneven_repair.settle_claims)(partition, &self.claims);
+        (S::PARTS.uneven_repair.settle_claims)(partition, &self.claims, &mut unused);
     }
 }
 
@@ -91,7 +115,8 @@ impl Settlement {
 
     /// Takes a copy of what the [`Comparison`] was shown, and changes it. It must then be thrown away.
     pub fn add<S: StateMachine>(&mut self, id: PartitionId, as_of: Position, copy: &mut S) {
-        self.verdict.settle(copy);
+        // The copy is thrown away, so its new IDs need only differ from all true ones.
+        self.verdict.settle(copy, Unused::of(id, Position(u64::MAX >> 1)));
         for items in (S::PARTS.uneven_repair.items)(copy) {
             if self.verdict.disputed.contains(&*items.group) {
                 self.inventory.add(id, as_of, items);
@@ -104,17 +129,22 @@ impl Settlement {
         let Settlement { verdict, inventory } = self;
         let duplicates = inventory.duplicates(&verdict.disputed, last_unused);
         let report = Disputed { names: verdict.disputed.clone(), repairs: Vec::new() };
-        Repairs { verdict, duplicates, report }
+        let taken: usize = duplicates.values().map(Vec::len).sum();
+        let mut unused = (0..=last_unused.0 - taken as u64).rev().map(Position);
+        let new_ids = verdict.ambiguous.iter().copied().zip(&mut unused).collect();
+        let last_unused =
+            unused.next().expect("a generation has more positions than memory has items");
+        Repairs { verdict, new_ids, last_unused, duplicates, report }
     }
 }
 
 impl Repairs {
     pub fn apply<S: StateMachine>(&mut self, id: PartitionId, partition: &mut S) {
-        self.verdict.settle(partition);
+        self.verdict.settle(partition, Unused::of(id, self.last_unused));
         let duplicates = self.duplicates.remove(&id).unwrap_or_default();
         (S::PARTS.uneven_repair.resolve_duplicates)(partition, &duplicates, &mut self.report);
-        if !self.verdict.ambiguous.is_empty() {
-            (S::PARTS.uneven_repair.replace_ids)(partition, &self.verdict.ambiguous);
+        if !self.new_ids.is_empty() {
+            (S::PARTS.uneven_repair.replace_ids)(partition, &self.new_ids);
         }
     }
 

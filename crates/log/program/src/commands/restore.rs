@@ -267,9 +267,9 @@ impl Backup {
         // Earlier releases repair an uneven backup differently, and another host might restore with it.
         ensure!(
             self.manifest.uneven.is_none()
-                || config.first.format >= gridlog_protocol::LogFormat::V6,
+                || config.first.format >= gridlog_protocol::LogFormat::V7,
             "every host must repair an uneven backup alike, so its new cluster cannot be of a log \
-             format before 6; make the configuration again with this release, and restore every host with it"
+             format before 7; make the configuration again with this release, and restore every host with it"
         );
         let members = members_on(config, args.host.as_deref())?;
         let grounds = if args.unrecorded { Grounds::Unrecorded } else { Grounds::Recorded };

@@ -10,7 +10,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use gridlog_machine::parts::{ChangeFeed, Costs, Parts, Routing, Transactions, UnevenRepair};
-use gridlog_machine::uneven::{Disputed, Duplicate, Items};
+use gridlog_machine::uneven::{Disputed, Duplicate, Items, NewIds, Unused};
 use gridlog_machine::{
     Actions, Growth, Locks, Moment, Participants, PartitionId, Position, Reading, StateMachine,
     Tally, Transaction, Voting,
@@ -339,16 +339,16 @@ impl UnevenRepair for Spy {
         self.1.claims()
     }
 
-    fn settle_claims(&mut self, claims: &[Vec<u8>]) {
-        self.1.settle_claims(claims);
+    fn settle_claims(&mut self, claims: &[Vec<u8>], unused: &mut Unused) {
+        self.1.settle_claims(claims, unused);
     }
 
     fn add_unique_ids(&self, ids: &mut Vec<(u64, u64)>) {
         self.1.add_unique_ids(ids);
     }
 
-    fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
-        self.1.replace_ids(ambiguous);
+    fn replace_ids(&mut self, new_ids: &NewIds) {
+        self.1.replace_ids(new_ids);
     }
 
     fn items(&self) -> Vec<Items> {

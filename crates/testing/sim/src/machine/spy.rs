@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use gridlog_machine::parts::{
     ChangeFeed, Costs, Parts, Reclaiming, Routing, Transactions, UnevenRepair,
 };
-use gridlog_machine::uneven::{Disputed, Duplicate, Items};
+use gridlog_machine::uneven::{Disputed, Duplicate, Items, NewIds, Unused};
 use gridlog_machine::{Actions, Growth, Locks, Payload, Reading, Tally, Transaction, Voting};
 use gridlog_metadata::Namespace;
 use gridlog_metadata::api::{Op, Wanted, decode_command};
@@ -378,16 +378,16 @@ impl UnevenRepair for Spy {
         self.namespace.claims()
     }
 
-    fn settle_claims(&mut self, claims: &[Vec<u8>]) {
-        self.namespace.settle_claims(claims);
+    fn settle_claims(&mut self, claims: &[Vec<u8>], unused: &mut Unused) {
+        self.namespace.settle_claims(claims, unused);
     }
 
     fn add_unique_ids(&self, ids: &mut Vec<(u64, u64)>) {
         self.namespace.add_unique_ids(ids);
     }
 
-    fn replace_ids(&mut self, ambiguous: &BTreeSet<u64>) {
-        self.namespace.replace_ids(ambiguous);
+    fn replace_ids(&mut self, new_ids: &NewIds) {
+        self.namespace.replace_ids(new_ids);
     }
 
     fn items(&self) -> Vec<Items> {

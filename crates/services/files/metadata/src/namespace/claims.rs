@@ -11,12 +11,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridlog_machine::uneven::Unused;
 use gridlog_machine::{Actions, PartitionId, codec};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::Namespace;
-use super::uneven::new_id;
 use crate::api::{DEFAULT_DIRECTORY_MODE, ROOT_PARTITION, partition_of, volume_of};
 use crate::hidden::{family_of, is_hidden};
 use crate::layout::{Ranges, Row};
@@ -103,7 +102,7 @@ impl Namespace {
         }
     }
 
-    pub(super) fn take_settled_ranges(&mut self, claims: &[Vec<u8>]) {
+    pub(super) fn take_settled_ranges(&mut self, claims: &[Vec<u8>], unused: &mut Unused) {
         let all = self.layout.below(EntryId::ROOT).map(|split| split.row.id);
         let mut rows: Vec<_> = all.map(|id| (id, self.layout.path_of(id))).collect();
         rows.retain(|(_, path)| self.is_disputed(Path::of_stored(path)));
@@ -113,7 +112,9 @@ impl Namespace {
         let (table, routed) = settled_table(claims, &self.disputed);
         for path in routed {
             if owner_in(&table, &path) == self.partition {
-                rows.extend(self.adopt(Path::of_stored(&path), &table).map(|id| (id, path)));
+                rows.extend(
+                    self.adopt(Path::of_stored(&path), &table, unused).map(|id| (id, path)),
+                );
             }
         }
         for (id, path) in rows {
@@ -125,7 +126,9 @@ impl Namespace {
             // The directory's attributes are lost, but what is left below it must be reachable.
             let entry = self.known_place(Path::of_stored(&path)).occupant.expect("it is known");
             if entry.record.is_placeholder() && owner_in(&table, &path) == self.partition {
-                let record = Record { mode: DEFAULT_DIRECTORY_MODE, version: 1, ..entry.record };
+                let (version, is_format_3) = (unused.take().0, false);
+                let record =
+                    Record { mode: DEFAULT_DIRECTORY_MODE, version, is_format_3, ..entry.record };
                 self.set_split_entry(id, Some(&record));
             }
         }
@@ -141,7 +144,7 @@ impl Namespace {
 
     /// Makes a directory that clients take to be split known to the owner of its entry, unless it is. That
     /// partition would otherwise list another directory in its place, or leave it out of its parent.
-    fn adopt(&mut self, path: Path<'_>, table: &Table) -> Option<EntryId> {
+    fn adopt(&mut self, path: Path<'_>, table: &Table, unused: &mut Unused) -> Option<EntryId> {
         let parent =
             self.layout.find(path.parent()).filter(|_| self.layout.find(path).is_none())?;
         let (parent, ranges) = (parent.row.id, Ranges::whole(None));
@@ -149,7 +152,7 @@ impl Namespace {
             Some(other) if other.is_directory() => EntryId(other.id),
             file => {
                 file.map_or(Some(()), |file| self.move_aside(path, file.id, table))?;
-                let id = new_id(xxh3_64(path.as_str().as_bytes()));
+                let id = EntryId(unused.take().0);
                 self.store_placeholder(self.known_directory(path.parent()), path.name(), id);
                 id
             }

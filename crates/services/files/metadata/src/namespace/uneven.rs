@@ -17,21 +17,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridlog_machine::uneven::NewIds;
 use gridlog_machine::{Actions, Moment, PartitionId, codec};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::collection::QUEUE_ID;
 use super::trash::Disposal;
 use super::{Namespace, format_4};
-use crate::api::{Error, MAX_NUMBER, Op, partition_of, volume_of};
+use crate::api::{Error, Op, partition_of, volume_of};
 use crate::hidden::{TRASH, family_of, is_hidden};
 use crate::layout::{Ledger, Row, SplitDirectory};
 use crate::path::Path;
 use crate::store::{DirectoryId, EntryId, Usage};
-
-/// An ID is otherwise a position in the log. New ones are drawn from the upper half of all numbers,
-/// which a log does not reach.
-const LEAST_NEW_ID: u64 = MAX_NUMBER / 2 + 1;
 
 impl Namespace {
     /// A home partition adds a hash of each row that it expects another to have, and the other
@@ -100,13 +97,15 @@ impl Namespace {
     }
 
     /// A new ID follows from the old one and the path, so the holders of a split directory agree on it.
-    pub(super) fn renumber_directories(&mut self, ambiguous: &BTreeSet<u64>) {
+    pub(super) fn renumber_directories(&mut self, given: &NewIds) {
         let (mut new_ids, mut in_trashes) = (BTreeMap::new(), Vec::new());
         for directory in Vec::from_iter(self.store.all_directories()) {
             let old = self.store.directory(directory).id();
-            if ambiguous.contains(&old.0) {
-                let path = self.store.hash_of_path(directory);
-                let new = new_id(xxh3_64_with_seed(&old.0.to_le_bytes(), path));
+            let is_ambiguous = given.range((old.0, 0)..=(old.0, u64::MAX)).next().is_some();
+            if is_ambiguous
+                && let Some(new) = given.get(&(old.0, self.store.hash_of_path(directory)))
+            {
+                let new = EntryId(new.0);
                 self.store.renumber(directory, new);
                 new_ids.insert(old, new);
                 in_trashes.extend(self.path_at_top_of_trash(directory).map(|path| (path, new)));
@@ -166,10 +165,6 @@ impl Namespace {
         names.extend(self.volumes_and_trashes().into_iter().filter(is_own));
         names.retain(|name| !is_hidden(name.as_bytes()));
     }
-}
-
-pub(super) fn new_id(hash: u64) -> EntryId {
-    EntryId(LEAST_NEW_ID + hash % (MAX_NUMBER - LEAST_NEW_ID))
 }
 
 fn hash_as_known_to(partition: PartitionId, row: &Row) -> u64 {

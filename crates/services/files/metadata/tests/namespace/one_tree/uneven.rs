@@ -237,6 +237,7 @@ fn both_copies_of_a_directory_that_was_half_renamed_can_be_split_and_meet() {
     let untouched = service.stat("/v/same");
     let half_rename = |it: &mut Service| _ = it.run(rename("/v/d", "/w/d")).unwrap();
     assert!(restore(&mut service, home(), half_rename).is_empty());
+    assert_no_guard_matches_twice(&mut service, 0);
     service.log.is_checked = true;
     for path in ["/v", "/v/d", "/v/d/e", "/w", "/w/d", "/w/d/e"] {
         service.split(path);
@@ -244,6 +245,18 @@ fn both_copies_of_a_directory_that_was_half_renamed_can_be_split_and_meet() {
     }
     assert_eq!(service.run(rename("/w/d", "/v/d/e/d")), Ok(Answer::Done));
     assert_eq!((service.audit("/v"), service.stat("/v/same")), ((7, 20), untouched));
+}
+
+#[test]
+fn directories_whose_own_entries_were_lost_have_versions_of_their_own() {
+    let mut service = spread(&["/v/a", "/v/g/", "/v/g/kept", "/v/h/", "/v/h/kept", "/v/x"]);
+    for path in ["/v/g", "/v/h"] {
+        service.split(path);
+        service.transfer(path, "", None, home());
+    }
+    assert_eq!(restore(&mut service, B, |it| it.transfer("/v", "g", Some("m"), B)), ["v"]);
+    assert_eq!(names(&mut service, "/v"), ["a", "g", "h", "x"]);
+    assert_no_guard_matches_twice(&mut service, 0);
 }
 
 #[test]
@@ -326,12 +339,12 @@ fn entries_below(service: &mut Service, path: &str, found: &mut Vec<Attributes>)
     }
 }
 
-/// Directories whose own entries were lost all get version 1, so only files' versions are compared.
+/// No later command's position may be an ID or a version already.
 fn assert_no_guard_matches_twice(service: &mut Service, seed: u64) {
     let mut live = Vec::new();
     entries_below(service, "/", &mut live);
     assert_eq!(BTreeSet::from_iter(live.iter().map(|it| it.id)).len(), live.len(), "{seed}");
-    live.retain(|it| it.kind != Kind::Directory);
+    assert!(live.iter().all(|it| it.id.max(it.version) <= service.at.position.0), "{seed}");
     assert_eq!(BTreeSet::from_iter(live.iter().map(|it| it.version)).len(), live.len(), "{seed}");
 }
 
