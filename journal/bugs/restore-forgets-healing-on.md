@@ -4,6 +4,10 @@
 
 **How it showed.** An operator turned healing off and on in three zones. A restore onto hosts without zones had it off.
 
-**Cause.** The membership has the setting, and not who chose it. So a restore takes a setting for the operator's only if it differs from the default for the original's hosts.
+**Cause.** The membership has the setting, and not who chose it. So a restore took a setting for the operator's only if it differed from the default for the original's hosts.
 
-**Open.** The case of this name shows it. No fix has been built. Always carrying the setting over would turn healing on for plain hosts whose operator never asked for it, and off for three zones. Telling the two apart takes a new field in the membership.
+**Fix.** It always carries over, which is what the manual says of the layout. A field for who chose it would have needed a format, a field in the manifest and one in `cluster.toml`, and would not have helped older backups. Spares that the original lacked still turn healing on, and a write quorum of one turns it off.
+
+**Test.** The case of this name.
+
+**Cost.** A cluster that never healed does not begin to when it is restored into three zones.

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlog_cluster::{Config, Layout, Restored};
-use gridlog_protocol::membership::{Healing, HealingDelays};
+use gridlog_cluster::{Config, Restored};
+use gridlog_protocol::membership::Healing;
 use gridlog_protocol::wire::catch_up::FileInfo;
 use gridlog_protocol::wire::status::StateHash;
 use gridlog_protocol::{
-    ClusterSettings, Draft, Generation, LogFormat, MachineId, MachineMismatch, Membership,
+    ClusterSettings, Draft, Generation, LogFormat, MachineId, MachineMismatch, Member, Membership,
     Placement, ShardId, ShardMap, Slot, codec, log_format,
 };
 use gridlog_storage::frame::Format;
@@ -266,16 +266,21 @@ impl Manifest {
             memory_limit_mib: config.tuning.memory_limit_mib,
             trust_disks: config.tuning.trust_disks,
             session_ttl_s: None,
+            // A flag may have asked for these.
+            share_process: config.tuning.share_process || old.tuning.share_process,
+            pin_lanes: config.tuning.pin_lanes || old.tuning.pin_lanes,
             ..old.tuning
         };
         let first = Arc::make_mut(&mut config.first);
         first.settings = settings;
-        // What the operator has chosen carries over. The default goes by the new machines.
-        let delays = self.membership().healing.delays;
-        if delays != Layout::heals_by_default(&old.first).then_some(HealingDelays::DEFAULT)
-            && self.healing.is_some()
-        {
-            first.healing.delays = delays;
+        // Nothing tells who chose the setting of healing, so it always carries over. But spares that the
+        // original lacked ask for healing, and a write quorum of one cannot have it.
+        let has_spares = |it: &Membership| it.nodes.values().any(Member::is_blank);
+        if self.healing.is_some() {
+            let is_asked_for = has_spares(first) && !has_spares(&old.first);
+            let delays = self.membership().healing.delays;
+            let delays = delays.or(first.healing.delays.filter(|_| is_asked_for));
+            first.healing.delays = delays.filter(|_| first.grid.write_quorum > 1);
         }
         let (backup, origin) = (self.id.clone(), Some(self.origin()));
         config.restored = Some(Restored { backup, slot: self.slot, generation, origin });
@@ -319,7 +324,8 @@ impl ShardCopy {
 mod tests {
     use std::time::SystemTime;
 
-    use gridlog_protocol::membership::Repair;
+    use gridlog_cluster::Layout;
+    use gridlog_protocol::membership::{HealingDelays, Repair};
     use indicatif::ProgressBar;
 
     use super::*;
@@ -350,5 +356,13 @@ mod tests {
         let mut again = config.clone();
         second.bequeath(&mut again, Generation(2));
         assert_eq!(again.first.healing.delays, shrunk.healing.delays);
+
+        let grid = Some(gridlog_cluster::Shape { rows: 1, columns: 1 });
+        let mut tiny =
+            Config::new(Layout { grid, ..Layout::default() }.membership().unwrap(), config.machine);
+        (tiny.tuning.share_process, tiny.tuning.pin_lanes) = (true, true);
+        manifest.bequeath(&mut tiny, Generation(3));
+        assert_eq!(tiny.first.healing.delays, None);
+        assert!(tiny.tuning.share_process && tiny.tuning.pin_lanes);
     }
 }

@@ -1,11 +1,14 @@
 //! The certificates that a cluster cannot start without.
 
+use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use gridlog_transport::tls::{Authority, Grant, Holder, Kind, TlsError, TlsFiles, revoked_in};
 
-use crate::{Tls, audit_file};
+use crate::edit::first_free;
+use crate::{Config, Tls, audit_file};
 
 pub const DEFAULT_DAYS: u32 = 365;
 /// The certificate that a gateway shows unless it is given another.
@@ -35,6 +38,41 @@ pub fn issue_missing(
         issue(&Authority::open_or_create(folder)?, &missing, lifetime)?;
     }
     Ok(missing)
+}
+
+/// Renames the members of a new cluster, and its administrator, if the authority in `folder` has revoked
+/// their names. That of a restored cluster's original has, for each node that it removed.
+pub fn avoid_revoked_names(config: &mut Config, folder: &Path) -> Result<(), TlsError> {
+    if !Authority::is_in(folder) {
+        return Ok(());
+    }
+    let revoked = revoked_in(folder)?;
+    let first = Arc::make_mut(&mut config.first);
+    let mut taken = BTreeSet::from_iter(first.nodes.values().map(|it| it.name.clone()));
+    for member in first.nodes.values_mut().filter(|it| revoked.contains(&it.name)) {
+        member.name = first_free(&member.name, |it| revoked.contains(it) || taken.contains(it));
+        taken.insert(member.name.clone());
+    }
+    if let Some(tls) = config.tls.as_mut().filter(|it| revoked.contains(it.client())) {
+        tls.client = Some(first_free(Tls::ADMIN, |it| revoked.contains(it)));
+    }
+    Ok(())
+}
+
+/// Makes the certificates of a new cluster. It also records the names that its authority revoked before
+/// then, since nothing else in the folder shows that they are not mistyped.
+pub fn issue_first(
+    tls: &Tls,
+    nodes: impl IntoIterator<Item: Into<String>>,
+) -> Result<(), TlsError> {
+    let (folder, lifetime) = (&tls.dir, days(DEFAULT_DAYS));
+    issue_missing(folder, nodes, lifetime)?;
+    if !TlsFiles::in_folder(folder, tls.client()).identity.exists() {
+        let admin = Holder { name: tls.client().into(), kind: Kind::Admin };
+        issue(&Authority::open(folder)?, &[admin], lifetime)?;
+    }
+    let revoked = revoked_in(folder)?;
+    revoked.iter().try_for_each(|name| record(folder, format!("inherit {name} as revoked")))
 }
 
 /// Writes a new key and certificate for each holder, and records that in the authority's folder.

@@ -48,6 +48,12 @@ pub fn fresh_name(
     format!("{}-{}", name_stem(roles, shard), membership.next_id)
 }
 
+/// `name`, or else the first of `name-2`, `name-3` and so on that is not taken.
+pub fn first_free(name: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    let mut names = std::iter::once(name.to_owned()).chain((2..).map(|it| format!("{name}-{it}")));
+    names.find(|it| !is_taken(it)).expect("there is no end of names")
+}
+
 /// How the names of such nodes begin.
 pub fn name_stem(roles: &BTreeSet<Role>, shard: Option<ShardId>) -> String {
     match (roles.first(), shard) {

@@ -274,9 +274,16 @@ impl Operator {
         !self.may_weaken && next.check().is_ok()
     }
 
+    /// A restored cluster may have its original's `ca.pem`, which revokes names that it has never had.
+    pub fn is_revoked(&self, name: &str) -> bool {
+        self.cluster.revoked().is_some_and(|revoked| revoked.contains(name))
+    }
+
     /// A member that has the given roles and shard, but as yet no addresses.
-    pub fn draft(of: &Membership, roles: BTreeSet<Role>, shard: Option<ShardId>) -> Member {
-        let (name, none) = (edit::fresh_name(of, &roles, shard), String::new);
+    pub fn draft(&self, of: &Membership, roles: BTreeSet<Role>, shard: Option<ShardId>) -> Member {
+        let is_taken = |name: &str| self.is_revoked(name) || of.id_of(name).is_some();
+        let (name, none) =
+            (edit::first_free(&edit::fresh_name(of, &roles, shard), is_taken), String::new);
         Member { name, address: none(), http: none(), zone: none(), roles, shard }
     }
 
@@ -305,8 +312,10 @@ impl Operator {
     /// Adds `members` in one change, and says how to start them.
     pub async fn add(&self, members: &[Member], purpose: Purpose) -> anyhow::Result<Vec<NodeId>> {
         for Member { name, .. } in members {
-            let is_revoked = self.cluster.revoked().is_some_and(|revoked| revoked.contains(name));
-            ensure!(!is_revoked, "the name {name} has been revoked; choose another --name");
+            ensure!(
+                !self.is_revoked(name),
+                "the name {name} has been revoked; choose another --name"
+            );
         }
         let present = self.membership().await?;
         let members = members.iter().map(|it| in_zone_of_host(it.clone(), &present));

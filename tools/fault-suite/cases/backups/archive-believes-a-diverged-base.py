@@ -47,7 +47,7 @@ def scenario():
         need(cluster.serve(*peers), "the peers do not serve")
         seen += [names_at(f"slot:{catch_up(cluster, PLACE)}"), names_at(first)]
     alone, right = {"report-0" if CONTROL else "report-1"}, {"report-0"}
-    said = "alone, status exits with {}, and the base gives {} and with --unproven {}; later the end gives {}, and the base {}"
+    said = "alone, status gives {}, the base {}, and with --unproven {}; later the end gives {}, and the base {}"
     return seen != [1, None, alone, right, right if CONTROL else None], said.format(*seen)
 
 

@@ -93,7 +93,7 @@ async fn add_spares(
 ) -> anyhow::Result<()> {
     let mut spares = Vec::new();
     for _ in 0..count {
-        let mut spare = Operator::draft(&sketch, [Role::Acceptor].into(), None);
+        let mut spare = operator.draft(&sketch, [Role::Acceptor].into(), None);
         operator.house_locally(&mut spare, &sketch)?;
         edit::add(&mut sketch, spare.clone());
         spares.push(spare);

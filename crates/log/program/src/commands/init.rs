@@ -97,9 +97,9 @@ pub fn run(mut args: Args, own: &ConfigPath, machines: &Machines) -> anyhow::Res
     }
     let config = Config::load(&args.output)?;
     // Before any output, whose failure would leave a configuration without certificates.
-    if let Some(Tls { dir, .. }) = &config.tls {
+    if let Some(tls) = &config.tls {
         let names = config.first.nodes.values().map(|member| &member.name);
-        certificates::issue_missing(dir, names, certificates::days(certificates::DEFAULT_DAYS))?;
+        certificates::issue_first(tls, names)?;
     }
     sizing.iter().try_for_each(|reason| say!("{reason}"))?;
     if !sizing.is_empty() && hosts.len() < config.first.nodes.len() {
@@ -168,7 +168,8 @@ fn choose_certificates(config: &mut Config, args: &Args) -> anyhow::Result<()> {
         );
     }
     // Now, since the configuration is written and a generation is used up before any certificate.
-    Ok(certificates::check_authority(&folder)?)
+    certificates::check_authority(&folder)?;
+    Ok(certificates::avoid_revoked_names(config, &folder)?)
 }
 
 async fn save_restored(
@@ -190,12 +191,12 @@ async fn save_restored(
 }
 
 fn explain_tls(config: &Config) -> anyhow::Result<()> {
-    let Some(Tls { dir, .. }) = &config.tls else {
+    let Some(tls @ Tls { dir, .. }) = &config.tls else {
         return Ok(say!("Without --tls, nodes listen beyond loopback only if given --insecure.")?);
     };
     super::certs::days_granted(dir, certificates::DEFAULT_DAYS)?;
     say!("Each host also needs ca.pem and its own nodes' NAME.pem, from {}.", dir.display())?;
-    Ok(say!("Keep ca.key and admin.pem off the hosts.")?)
+    Ok(say!("Keep ca.key and {}.pem off the hosts.", tls.client())?)
 }
 
 fn explain_servers(first: &Membership, lanes: usize) -> io::Result<()> {

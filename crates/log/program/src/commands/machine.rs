@@ -37,7 +37,7 @@ pub async fn add_spare(operator: &mut Operator, order: AddSpare) -> anyhow::Resu
         [("acceptor-spare", Some(Role::Acceptor)), ("spare", None)].map(|(stem, role)| Member {
             name: format!("{stem}-{}", membership.next_id),
             zone: zone.clone().unwrap_or_default(),
-            ..Operator::draft(&membership, role.into_iter().collect(), None)
+            ..operator.draft(&membership, role.into_iter().collect(), None)
         });
     add_on(operator, &order.host, drafts.into()).await
 }
@@ -58,7 +58,10 @@ pub async fn replace(operator: &mut Operator, old: &str, new: &str) -> anyhow::R
     for &node in nodes.iter().filter(|&&node| twin_of(&membership, node).is_none()) {
         let was = membership.nodes[&node].clone();
         let zone = zone_of_host(&membership, &new).unwrap_or(&was.zone).to_owned();
-        let (name, address) = (twin_name(&membership, node), format!("{new}:0"));
+        // A twin that has been removed may have left its key on the wrong machine.
+        let is_taken = |name: &str| membership.is_former_name(name) || operator.is_revoked(name);
+        let name = edit::first_free(&first_twin_name(&membership, node), is_taken);
+        let address = format!("{new}:0");
         let twin = Member { name, address, zone, ..was };
         let id = edit::add(&mut outcome, twin.clone());
         edit::pass_seat(&mut outcome, node, id)?;
@@ -70,7 +73,7 @@ pub async fn replace(operator: &mut Operator, old: &str, new: &str) -> anyhow::R
     let with_twins = operator.membership().await?;
     for &node in &nodes {
         operator
-            .wait_for(with_twins.id_of(&twin_name(&membership, node)).context(Stale::NodeRemoved)?)
+            .wait_for(twin_among(&with_twins, &membership, node).context(Stale::NodeRemoved)?)
             .await?;
     }
     let (survey, _) = operator.survey().await?;
@@ -104,7 +107,7 @@ async fn remove_stand_in(
     // If other replicas have been lost too, nothing shows which one a spare stands in for.
     let (&[spare], 1) = (&spares[..], gone.count()) else { return Ok(()) };
     if now.replacements().all(|(_, new)| new != spare) {
-        let twin = now.id_of(&twin_name(before, old)).context(Stale::NodeRemoved)?;
+        let twin = twin_among(&now, before, old).context(Stale::NodeRemoved)?;
         operator.wait_for_successor(twin).await?;
         operator.change(|next| apply(&Repair::Remove(spare), next)).await?;
         operator.note_removal(&now.nodes[&spare]);
@@ -270,16 +273,25 @@ fn successors_of(now: &Membership, node: NodeId) -> Vec<NodeId> {
 }
 
 fn twin_of(now: &Membership, node: NodeId) -> Option<NodeId> {
-    now.id_of(&twin_name(now, node))
+    twin_among(now, now, node)
 }
 
-/// It has the old node's ID, so that a repeat of the command finds the twin. It is never the name of a
-/// twin that has been removed, whose key may have been revoked, or may be on the wrong machine.
-fn twin_name(now: &Membership, node: NodeId) -> String {
+/// The twin, among the members of `now`, of a node that was a member `before`.
+fn twin_among(now: &Membership, before: &Membership, node: NodeId) -> Option<NodeId> {
+    let first = first_twin_name(before, node);
+    let is_twin = |name: &str| match name.strip_prefix(&first) {
+        Some(rest) => {
+            rest.is_empty() || rest.strip_prefix('-').is_some_and(|it| it.parse::<u32>().is_ok())
+        }
+        None => false,
+    };
+    now.nodes.iter().find(|(_, it)| is_twin(&it.name)).map(|(&id, _)| id)
+}
+
+/// A twin's name has the old node's ID, so that a repeat of the command finds the twin.
+fn first_twin_name(now: &Membership, node: NodeId) -> String {
     let Member { roles, shard, .. } = &now.nodes[&node];
-    let first = format!("{}-for-{node}", edit::name_stem(roles, *shard));
-    let mut names = std::iter::once(first.clone()).chain((2..).map(|it| format!("{first}-{it}")));
-    names.find(|it| !now.is_former_name(it)).expect("there is no end of names")
+    format!("{}-for-{node}", edit::name_stem(roles, *shard))
 }
 
 fn nodes_on(membership: &Membership, host: &str) -> anyhow::Result<Vec<NodeId>> {

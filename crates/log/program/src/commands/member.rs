@@ -158,9 +158,9 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
     let is_replica = roles.contains(&Role::Replica);
     ensure!(is_replica || order.shard.is_none(), "only a replica has a shard; leave out --shard");
     let shard = is_replica.then(|| choose_shard(&membership, order.shard)).transpose()?;
-    let draft = Operator::draft(&membership, roles, shard);
+    let draft = operator.draft(&membership, roles, shard);
     let members = match &order.hosts {
-        Some(file) => missing_sidecars(&draft, file, order.base_port, &membership)?,
+        Some(file) => missing_sidecars(operator, &draft, file, order.base_port, &membership)?,
         None => vec![order.newcomer.complete(draft, &membership, operator)?],
     };
     let nodes = operator.add(&members, Purpose::Grow).await?;
@@ -175,6 +175,7 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
 
 /// A sidecar like `draft` for each host that the hosts `file` marks for one, and that has none.
 fn missing_sidecars(
+    operator: &Operator,
     draft: &Member,
     file: &Path,
     port: u16,
@@ -194,7 +195,7 @@ fn missing_sidecars(
     let sidecar_on = |host: hosts::Host| {
         let (address, http) =
             (format!("{}:{port}", host.name), format!("{}:{}", host.name, port + 1));
-        let unplaced = Operator::draft(&next, draft.roles.clone(), None);
+        let unplaced = operator.draft(&next, draft.roles.clone(), None);
         next.next_id.0 += 1;
         Member { address, http, zone: host.zone, ..unplaced }
     };
@@ -237,7 +238,7 @@ async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> 
     let heir = match &order.with {
         Some(name) => check_heir(&membership, old, id_of(&membership, name)?)?,
         None => {
-            let draft = Member { zone, ..Operator::draft(&membership, roles, shard) };
+            let draft = Member { zone, ..operator.draft(&membership, roles, shard) };
             let member = order.newcomer.complete(draft, &membership, operator)?;
             // A refusal at the last step would leave the new node behind.
             let mut outcome = Membership::clone(&membership);

@@ -144,7 +144,7 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
     }
     let mut members = Vec::new();
     for site in sites {
-        let mut member = Operator::draft(&draft, [Role::Replica].into(), Some(shard));
+        let mut member = operator.draft(&draft, [Role::Replica].into(), Some(shard));
         match site {
             Some(Site { address, http, zone }) => member = Member { address, http, zone, ..member },
             None => operator.house_locally(&mut member, &draft)?,
