@@ -8,7 +8,7 @@ use gridlog_cluster::Layout;
 use crate::backup::{fill_bulk, wait_for_checkpoints};
 use crate::bucket::Bucket;
 use crate::ledger::{Writers, check_is_a_moment};
-use crate::site::{Site, eventually, refuses, sharded, small, succeed};
+use crate::site::{GRIDLOG, Site, eventually, refuses, sharded, small, succeed};
 
 /// Dropping it kills the process, as a crash would.
 pub struct Archiver(Child);
@@ -201,6 +201,78 @@ async fn hosts_restore_the_slot_that_init_chose_and_a_restored_cluster_has_its_o
     old.refuses("archive status vault --max-lag 1h", "--timeline");
     let host = "restore --from vault --config new.toml --host 127.0.0.1 --data disks --unrecorded";
     assert!(old.run(host).contains(&format!("restored slot {slot} ")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn latest_is_refused_while_the_old_log_advances_and_not_for_a_survivor() {
+    for tls in [false, true] {
+        let mut old = Site::new(&Layout { tls, ..small() }).await;
+        let archiver = Archiver::start(old.command("archive run --to vault"));
+        let slot = catch_up(&old, || old.command("archive status vault")).await.last;
+        drop(archiver);
+        let restore = |at: &str| format!("restore --from vault --at {at} --generation 1 --force");
+        old.refuses(
+            &format!("{} --dir new", restore("latest")),
+            "still serves, and the archive lacks",
+        );
+        old.run(&format!("{} --dir rehearsal", restore(&format!("slot:{slot}"))));
+        if tls {
+            let certs = old.nodes.config().tls.clone().unwrap().dir;
+            let (key, away) = (certs.join("admin.pem"), certs.join("away"));
+            fs::rename(&key, &away).unwrap();
+            old.refuses(&format!("{} --dir new", restore("latest")), "may still serve");
+            fs::rename(&away, &key).unwrap();
+        }
+        // Each node has every role.
+        old.nodes.names()[1..].iter().for_each(|name| old.nodes.kill(name));
+        old.run(&format!("{} --dir new", restore("latest")));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_base_is_passed_over_for_the_one_before() {
+    let site = Site::with_long_journals(&small()).await;
+    let caught_up = async |place: &str| {
+        catch_up(&site, || site.command(&format!("archive status {place}"))).await.last
+    };
+    let first = Archiver::start(site.command("archive run --to vault"));
+    caught_up("vault").await;
+    site.run("mkdir /v");
+    let second = Archiver::start(site.command("archive run --to other"));
+    caught_up("other").await;
+    let slot = caught_up("vault").await;
+    drop((first, second));
+
+    let only = |folder: std::path::PathBuf| {
+        let paths = folder.read_dir().unwrap().map(|it| it.unwrap().path());
+        paths.filter(|it| it.is_dir()).min().unwrap()
+    };
+    let [vault, other] = ["vault", "other"].map(|it| only(site.dir.path().join(it)));
+    let [base, parts] = ["bases", "parts"].map(|kind| {
+        let from = only(other.join(kind));
+        let to = vault.join(kind).join(from.file_name().unwrap());
+        fs::rename(from, &to).unwrap();
+        to
+    });
+    let part = only(parts).read_dir().unwrap().next().unwrap().unwrap().path();
+    fs::write(&part, vec![0; part.metadata().unwrap().len() as usize]).unwrap();
+    let restore = format!("restore --from vault --at slot:{slot} --generation 1");
+    let said = site.command(&format!("{restore} --dir tried --force")).output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains("from an earlier base"), "{base:?}: {said}");
+    let new = Site::restored(site.command(&restore), "--lanes 1").await;
+    assert_eq!(new.files.stat("/v").await, site.files.stat("/v").await);
+}
+
+#[test]
+fn a_time_in_minutes_or_months_must_say_which() {
+    for words in ["archive prune v --keep", "archive status v --max-lag", "collect on /v --floor"] {
+        for time in ["6m", "6M", "1h30m", "6 m"] {
+            let output = Command::new(GRIDLOG).args(words.split(' ')).arg(time).output().unwrap();
+            let said = String::from_utf8(output.stderr).unwrap();
+            assert!(!output.status.success() && said.contains("minutes or months"), "{said}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

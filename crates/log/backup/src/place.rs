@@ -354,6 +354,15 @@ pub(crate) fn failed(place: &str, cause: object_store::Error) -> Error {
 mod tests {
     use super::*;
 
+    /// A link to nowhere stands for an upload that a store has begun and not finished.
+    #[tokio::test]
+    async fn a_conflict_with_an_object_that_is_not_there_is_a_failure_of_the_store() {
+        let folder = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("nowhere", folder.path().join("manifest")).unwrap();
+        let place = Place::new(folder.path().to_str().unwrap()).unwrap();
+        assert!(matches!(place.create("manifest", vec![1]).await, Err(Error::Store { .. })));
+    }
+
     /// None of these gets as far as a bucket's client.
     #[test]
     fn a_mistyped_bucket_is_not_taken_for_a_folder() {

@@ -207,6 +207,12 @@ mod tests {
     }
 
     #[test]
+    fn a_delete_does_not_use_the_request_for_several_objects() {
+        let key = AmazonS3ConfigKey::DisableBulkDelete;
+        assert_eq!(configured(&[]).unwrap().get_config_value(&key).unwrap(), "true");
+    }
+
+    #[test]
     fn uploads_have_checksums_unless_that_is_turned_off() {
         let checksum = |it| configured(it).unwrap().get_config_value(&AmazonS3ConfigKey::Checksum);
         assert!(checksum(&[]).is_some());
