@@ -287,8 +287,9 @@ async fn a_damaged_base_is_passed_over_for_the_one_before() {
 fn a_time_in_minutes_or_months_must_say_which() {
     for words in ["archive prune v --keep", "archive status v --max-lag", "collect on /v --floor"] {
         for time in ["6m", "6M", "1h30m", "6 m"] {
-            let mut command = Command::new(GRIDLOG);
-            refuses(command.args(words.split(' ')).arg(time), "minutes or months");
+            let output = Command::new(GRIDLOG).args(words.split(' ')).arg(time).output().unwrap();
+            let said = String::from_utf8(output.stderr).unwrap();
+            assert!(!output.status.success() && said.contains("minutes or months"), "{said}");
         }
     }
 }

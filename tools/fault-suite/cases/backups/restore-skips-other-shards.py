@@ -23,7 +23,8 @@ def scenario():
     open(hosts, "w").write("\n".join(THREE_HOSTS))
     if site.attempt("init", "--hosts", hosts, "--output", config, "--restore", backup, "--generation", 1).returncode:
         return False, "`init` refused the backup"
-    tries = [site.attempt("restore", "--config", config, "--from", backup, "--host", it, "--data", site.path(it)) for it in THREE_HOSTS]
+    restore = "restore", "--config", config, "--from", backup
+    tries = [site.attempt(*restore, "--host", it, "--data", site.path(it)) for it in THREE_HOSTS]
     need(any("checksum" in it.stderr for it in tries), "no host named the part")
     restored = sum(it.returncode == 0 for it in tries)
     return restored > 0, f"{restored} of 3 hosts were restored"

@@ -1,7 +1,7 @@
 """A cluster that is restored under its original's authority must start, be well and grow, whatever that has revoked.
 
-The old cluster replaces a replica, adds a shard and drains it, and revokes a tenant. Its ca.pem then revokes names that a
-new cluster would give to its first members, and to those of its next shard. ADMIN=1 revokes `admin` too.
+The old cluster replaces a replica, adds a shard and drains it, and revokes a tenant. Its ca.pem then revokes names that
+a new cluster would give to its first members, and to those of its next shard. ADMIN=1 revokes `admin` too.
 
 CONTROL=1 revokes nothing.
 """
@@ -38,7 +38,8 @@ def scenario():
         if not within(60, new.is_well):
             return True, f"the new cluster is not well: {short(new.attempt('health').stdout)}"
         new.run("stat", "/acme")
-        is_added, said = new.outcome("shard", "add", "--timeout", 60, *(f"--address={host}:7500" for host in THREE_HOSTS))
+        addresses = [f"--address={host}:7500" for host in THREE_HOSTS]
+        is_added, said = new.outcome("shard", "add", "--timeout", 60, *addresses)
         return not is_added, f"`shard add` said: {short(said)}"
 
 

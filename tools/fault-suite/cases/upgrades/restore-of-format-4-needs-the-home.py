@@ -25,7 +25,7 @@ def scenario():
         old.run("backup", "--to", site.path("backup"))
     site.restore(site.path("backup"), "new", "--lanes", 1)
     with Launched(name="new") as cluster:
-        need(cluster.status()["format"] == NEW_FORMAT and cluster.health() == (0, []), "the new cluster needs attention")
+        need(cluster.status()["format"] == NEW_FORMAT and cluster.health() == (0, []), "the new cluster is not well")
         if CONTROL:
             cluster.run("upgrade", "finish")
         cluster.down()
@@ -36,7 +36,7 @@ def scenario():
         cluster.kill(*cluster.named(f"replica-{home}-"))
         client.must("set_attr", path="/v/y", mode=0o600)
         answer = client("delete", path="/v/x")
-        return not answer["ok"], f"with the home's shard down, a set_attr beside it succeeded, and a delete gave {answer}"
+        return not answer["ok"], f"with the home's shard down, a set_attr succeeded, and a delete gave {answer}"
 
 
 main(scenario)

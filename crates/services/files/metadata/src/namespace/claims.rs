@@ -126,8 +126,9 @@ impl Namespace {
             // The directory's attributes are lost, but what is left below it must be reachable.
             let entry = self.known_place(Path::of_stored(&path)).occupant.expect("it is known");
             if entry.record.is_placeholder() && owner_in(&table, &path) == self.partition {
-                let version = unused.take().0;
-                let record = Record { mode: DEFAULT_DIRECTORY_MODE, version, ..entry.record };
+                let (version, is_format_3) = (unused.take().0, false);
+                let record =
+                    Record { mode: DEFAULT_DIRECTORY_MODE, version, is_format_3, ..entry.record };
                 self.set_split_entry(id, Some(&record));
             }
         }
