@@ -270,8 +270,8 @@ impl Objects {
             let start = timed.filter(|it| range.contains(&it.first)).min_by_key(|it| it.first);
             let to = self.last_timed_in(&range).map(|it| it.latest_ms);
             // A time stands for the slots before it.
-            let from = start.map(|it| it.earliest_ms + 1).or(to);
-            let times_ms = from.zip(to).map(|(from, to)| (from.min(to), to));
+            let from = start.map(|it| it.earliest_ms + 1);
+            let times_ms = from.zip(to).filter(|(from, to)| from <= to);
             Window { first: *range.start(), last: *range.end(), times_ms }
         };
         self.windows().into_iter().map(window).collect()
