@@ -13,3 +13,9 @@ A repair, a disk that is filling, a gap in the journal and a finished move still
 **Test.** The replica's `a_restart_writes_no_snapshot_or_manifest_until_the_log_goes_on`. The planted bug `checkpoint-before-the-log-goes-on` takes the fix out. The test that failed is unchanged. With the backup delayed by a second, it failed 3 of 24 runs before the fix, and none of 24 after.
 
 **What remains.** A checkpoint that is written before the replica stops, or while it runs on without acceptors, can still be later than another shard's end. A replica that fetches slots from a peer may write one too, so only the furthest replica of a shard is sure to keep the common slot.
+
+**Open.** The case of this name shows what remains. No fix for it has been built. These were considered:
+
+- Keeping the previous checkpoint doubles the snapshots' space, and one is not enough while another shard lags.
+- A file could be installed only once every shard has saved its slot. A replica does not learn that, so it takes a new message, and a rule for when a dead shard may no longer hold checkpoints up.
+- Installing each file a second after it was cloned would cover a healthy cluster with no message. It needs several drafts at once, in the order that the checkpoint's invariant demands.

@@ -323,3 +323,16 @@ async fn a_segment_that_is_altered_or_missing_gives_no_state() {
     fs::remove_file(victim).unwrap();
     refuses(&mut check(), "cannot restore");
 }
+
+#[test]
+fn each_place_has_its_own_metrics_even_if_it_cannot_be_opened() {
+    let folder = tempfile::tempdir().unwrap();
+    for place in ["nowhere", "gs://vault"] {
+        let mut status = Command::new(GRIDLOG);
+        status.args(["archive", "status", place, "--metrics", "archive.prom"]).current_dir(&folder);
+        assert!(!status.output().unwrap().status.success());
+        let metrics = fs::read_to_string(folder.path().join("archive.prom")).unwrap();
+        let series = format!("gridlog_archive_newest_seconds{{place=\"{place}\"}} 0\n");
+        assert!(metrics.contains(&series), "{metrics}");
+    }
+}

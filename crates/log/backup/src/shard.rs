@@ -25,9 +25,13 @@ use crate::place::Part;
 use crate::repeater::Repeater;
 use crate::{Error, Place, Source};
 
-/// The size at which a file is split into parts, and so about the most that a copier holds in
-/// memory.
+/// The largest part of a file, and so about the most that a copier holds in memory.
 pub(crate) const PART_BYTES: usize = 8 << 20;
+/// The first part, and the smallest. The buffers of the kernel and of a relay can take a whole part at once, and
+/// its upload then shows no progress until it ends. So a part is made to take about `PART_TIME`, which is a
+/// third of the shortest wait for a store.
+const LEAST_PART_BYTES: usize = 1 << 20;
+const PART_TIME: Duration = Duration::from_secs(10);
 pub(crate) const PAUSE: Duration = Duration::from_millis(50);
 /// A third of the least that a replica's hold lasts. See `timeouts::STATE_TRANSFER_HOLD`.
 const HOLD_RENEWAL: Duration = Duration::from_secs(1);
@@ -85,6 +89,8 @@ pub(crate) struct Copier<'a, S: Source> {
     /// The file that was being copied when a step failed.
     unfinished: Option<Unfinished>,
     parts_put: u64,
+    /// The size at which the next part of a file ends.
+    part_bytes: usize,
     /// The checkpoint that was tried last, and how many different ones have been.
     listed: Option<Vec<FileInfo>>,
     checkpoints: u32,
@@ -181,6 +187,7 @@ impl<'a, S: Source> Copier<'a, S> {
             copied: Vec::new(),
             unfinished: None,
             parts_put: 0,
+            part_bytes: LEAST_PART_BYTES,
             listed: None,
             checkpoints: 0,
             replica: None,
@@ -408,10 +415,10 @@ impl<'a, S: Source> Copier<'a, S> {
             it.offset += chunk.len() as u64;
             if it.part.is_empty() {
                 let rest = file.bytes.saturating_sub(it.offset) as usize;
-                it.part.reserve_exact(PART_BYTES.min(chunk.len() + rest));
+                it.part.reserve_exact(self.part_bytes.min(chunk.len() + rest));
             }
             it.part.extend_from_slice(&chunk);
-            if it.part.len() >= PART_BYTES || it.offset >= file.bytes {
+            if it.part.len() >= self.part_bytes || it.offset >= file.bytes {
                 let renewal = Question::Hold { snapshots: true };
                 it.copy.parts.push(self.put(std::mem::take(&mut it.part), renewal).await?);
             }
@@ -433,6 +440,7 @@ impl<'a, S: Source> Copier<'a, S> {
         let (repeater, put) = (self.archive.as_ref().map(|it| it.0), async || {
             place.put_part(name.clone(), bytes.clone()).await
         });
+        let began = clock.now();
         let mut upload = pin!(async {
             match repeater {
                 Some(repeater) => repeater.send(clock, put).await,
@@ -451,6 +459,10 @@ impl<'a, S: Source> Copier<'a, S> {
                 self.replica = None;
             }
         };
+        if part.bytes >= LEAST_PART_BYTES as u64 {
+            let fitting = part.bytes as f64 * PART_TIME.div_duration_f64(clock.now() - began);
+            self.part_bytes = (fitting as usize).clamp(LEAST_PART_BYTES, PART_BYTES);
+        }
         self.shared.progress.inc(part.bytes);
         self.last_progress = self.shared.source.reader().now();
         Ok(part)
