@@ -275,8 +275,9 @@ impl Submission {
         sender: NodeId,
     ) -> Vec<Batch> {
         let (mut builder, mut batches) = (BatchBuilder::default(), Vec::new());
+        builder.follow(format);
         for submission in Submission::combine(submissions) {
-            if submission.fits_in_a_batch(placement) {
+            if format >= LogFormat::V7 || submission.fits_in_a_batch(placement) {
                 submission.push_into(&mut builder, placement, epoch);
             } else if matches!(submission.body, Body::Message { .. }) && format >= LogFormat::V5 {
                 builder.push_broadcast(&Broadcast::Message(&codec::encode(&submission.record())));
@@ -289,7 +290,7 @@ impl Submission {
         batches
     }
 
-    /// Each shard gets a copy, so a large vote for very many shards may be more than a link can
+    /// Before format 7 each shard gets a copy, so a large vote for very many shards may be more than a link can
     /// carry, unless most of it is private. It is left out, and its transaction times out. Such a
     /// message is broadcast instead. Before format 5, it waits in its outbox.
     fn fits_in_a_batch(&self, placement: &Placement) -> bool {

@@ -179,7 +179,8 @@ impl<S: StateMachine> Cluster<S> {
     }
 
     pub fn add_addressed(&mut self, recipients: &[PartitionId], record: &Addressed<'_>) {
-        let Membership { placement, epoch, .. } = &self.membership;
+        let Membership { placement, epoch, format, .. } = &self.membership;
+        self.batch.follow(*format);
         self.batch.push_addressed(recipients, record, placement, *epoch);
     }
 

@@ -12,6 +12,7 @@ use gridlog_protocol::wire::value::{Body, Broadcast, Value};
 use gridlog_protocol::{ClientId, NodeId, PartitionId, Route, Tag, codec};
 
 use crate::harness::{Cluster, Reply, Write, late_on_slow_log, replica_of, stamp};
+use crate::scripted::{Quirk, Script, Scripted};
 
 const DONE: Answered = Answered::Ok(Answer::Done);
 const JOBS: usize = 40;
@@ -314,6 +315,25 @@ fn a_rename_with_the_most_routes_commits_on_many_shards() {
     }
     assert_eq!(files.answer(tag), Some(DONE));
     assert!(files.size_of("/to") > 1 << 20, "the new home has no routes");
+}
+
+#[test]
+fn a_large_transaction_and_its_large_votes_reach_many_shards() {
+    const SHARDS: u16 = 40;
+    let mut cluster = Cluster::<Scripted>::new(SHARDS, 2);
+    let (client, all) = (cluster.open(), Route::many((1..=SHARDS).map(PartitionId)));
+    let script =
+        Script { padding: vec![7; 220_000], ..Script::on(5) }.with(3, Quirk::Casts(300_000));
+    let tag = cluster.write(&script.write(client, 1, all));
+    while !cluster.votes.is_empty() {
+        let votes = std::mem::take(&mut cluster.votes);
+        let batches = Submission::into_batches(votes, &cluster.membership, NodeId(0));
+        let value = Value { stamp: stamp(1, Some(0)), body: Body::Batches(batches) };
+        assert!(value.size_bytes() < 1 << 20);
+        cluster.apply(value);
+    }
+    assert!(matches!(cluster.replies.get(&tag), Some(Reply::Result(_))));
+    assert!((1..=SHARDS).all(|partition| cluster.state(partition).runs == 1));
 }
 
 /// A vote has a few numbers for each split directory on its path, and a name takes two bytes of a command.

@@ -11,7 +11,7 @@ use super::home::{Home, Rank};
 use super::writes::least_ping_period;
 use crate::peers::{Delay, Distance, Pool, keeps_up};
 
-use crate::wire::builder::MAX_COPIES_BYTES;
+use crate::wire::builder::can_address;
 use crate::wire::frontend::Refusal;
 use crate::wire::grant::{Grant, Unfinished};
 use crate::wire::message::{Message, ToReplica};
@@ -268,7 +268,7 @@ impl Shards {
     }
 
     /// How many shards hold or follow any of the partitions, and so get a copy of a record for them.
-    /// Refuses a command or query that is too large to be copied so often.
+    /// Format 6 refuses a command or query that is too large to be copied so often.
     pub fn copies_for(
         &self,
         partitions: &[PartitionId],
@@ -276,7 +276,7 @@ impl Shards {
         cx: &Context,
     ) -> Result<usize, Refusal> {
         let copies = cx.membership.placement.count_shards_seeing(partitions);
-        (bytes * copies <= MAX_COPIES_BYTES).then_some(copies).ok_or(Refusal::Invalid)
+        can_address(bytes, copies, cx.membership.format).then_some(copies).ok_or(Refusal::Invalid)
     }
 
     /// `None` if the shard no longer holds anything.

@@ -7,13 +7,19 @@
 //! The sender chooses those shards by the placement that it knows, and the record names the epoch
 //! of that placement. If the record is logged under another epoch, some recipients may not have been
 //! sent it. So then all of them ignore it, and it is sent again.
+//!
+//! If the copies would not fit in a batch, the record's body is logged once, in [`Broadcast::Bodies`].
+//! Each copy then has only its place there, and is otherwise like any other.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::value::{Command, ReplyTo};
+use super::value::{Broadcast, Command, ReplyTo};
 use crate::{ClientId, Epoch, Participants, PartitionId, Position, Principal, codec};
+
+/// Begins a body that is only a range of its batch's [`Broadcast::Bodies`]. No [`Addressed`] begins so.
+pub(super) const BODY_ELSEWHERE: u8 = 0x7f;
 
 /// What an addressed record says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +122,7 @@ pub struct Envelope<'a> {
     pub(super) recipients: &'a [u8],
     /// An encoded [`Head`].
     pub(super) head: &'a [u8],
-    /// An encoded [`Addressed`].
+    /// An encoded [`Addressed`], or [where that is](BODY_ELSEWHERE).
     pub(super) body: &'a [u8],
 }
 
@@ -151,9 +157,16 @@ impl<'a> Envelope<'a> {
         self.recipients.chunks_exact(2).map(|it| PartitionId(u16::from_le_bytes([it[0], it[1]])))
     }
 
-    /// `None` if the record is garbled.
-    pub fn open(&self) -> Option<Opened<'a>> {
+    /// `broadcast` has the broadcast records of its batch. Returns `None` if the record is garbled.
+    pub fn open(&self, mut broadcast: &'a [u8]) -> Option<Opened<'a>> {
         let Head { offset, epoch } = codec::decode(self.head).ok()?;
-        Some(Opened { offset, epoch, record: codec::decode(self.body).ok()? })
+        let body = match self.body {
+            [BODY_ELSEWHERE, range @ ..] => match codec::take(&mut broadcast).ok()? {
+                Broadcast::Bodies(all) => all.get(codec::decode::<Range<usize>>(range).ok()?)?,
+                _ => return None,
+            },
+            body => body,
+        };
+        Some(Opened { offset, epoch, record: codec::decode(body).ok()? })
     }
 }

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 
-use super::addressed::{Addressed, Envelope, Head, PartlyPrivateVote};
+use super::addressed::{Addressed, BODY_ELSEWHERE, Envelope, Head, PartlyPrivateVote};
 use super::message::MAX_MESSAGE_BYTES;
 use super::record::{Sender, append_envelope};
 use super::value::{Batch, Broadcast, Command, Placed, ShardRecords};
-use crate::{Epoch, NodeId, PartitionId, Placement, ShardId, codec};
+use crate::{Epoch, LogFormat, NodeId, PartitionId, Placement, ShardId, codec};
 
 /// The limit on all the copies of one addressed record. Its batch has to fit in one message.
 pub const MAX_COPIES_BYTES: usize = MAX_MESSAGE_BYTES / 2;
@@ -24,6 +24,9 @@ pub struct BatchBuilder {
     /// For the addressed record that is being added: its encoding, and the shards that get it.
     encoded: Vec<u8>,
     addressees: Vec<ShardId>,
+    /// See [`Broadcast::Bodies`].
+    bodies: Vec<u8>,
+    may_broadcast_bodies: bool,
 }
 
 #[derive(Debug, Default)]
@@ -36,11 +39,21 @@ struct ShardBuffer {
     recipients: Vec<u8>,
 }
 
+/// Whether a record of so many bytes, for so many shards, can be logged in `format`.
+pub fn can_address(bytes: usize, copies: usize, format: LogFormat) -> bool {
+    format >= LogFormat::V7 || bytes * copies <= MAX_COPIES_BYTES
+}
+
 impl BatchBuilder {
+    /// Lets it write what `format` has. Without this call, it writes only what every format has.
+    pub fn follow(&mut self, format: LogFormat) {
+        self.may_broadcast_bodies = format >= LogFormat::V7;
+    }
+
     /// Counts every copy of an addressed record.
     #[inline]
     pub fn size_bytes(&self) -> usize {
-        self.broadcast.len() + self.shards_bytes
+        self.broadcast.len() + self.bodies.len() + self.shards_bytes
     }
 
     #[inline]
@@ -99,6 +112,12 @@ impl BatchBuilder {
         } else {
             codec::append(record, &mut self.encoded);
         }
+        let copies_bytes = (self.encoded.len() - head_bytes) * self.addressees.len();
+        if self.may_broadcast_bodies && copies_bytes > MAX_COPIES_BYTES {
+            let start = self.bodies.len();
+            self.bodies.extend(self.encoded.drain(head_bytes..));
+            codec::append(&(BODY_ELSEWHERE, start..self.bodies.len()), &mut self.encoded);
+        }
         let (head, body) = self.encoded.split_at(head_bytes);
         for shard in self.addressees.drain(..) {
             self.shards_bytes += buffer_of(&mut self.shards, shard).append_addressed(head, body);
@@ -128,6 +147,10 @@ impl BatchBuilder {
             ShardRecords { shard, responder: responder(shard), commands: buffer.take() }
         });
         self.shards_bytes = 0;
+        if !self.bodies.is_empty() {
+            let first = codec::encode(&Broadcast::Bodies(&std::mem::take(&mut self.bodies)));
+            self.broadcast.splice(..0, first);
+        }
         let broadcast_width = std::mem::take(&mut self.broadcast_width);
         Batch {
             width: broadcast_width + std::mem::take(&mut self.shards_width),

@@ -13,7 +13,7 @@ use std::collections::BinaryHeap;
 use std::iter::Peekable;
 
 use super::addressed::{Addressed, Opened};
-use super::builder::{BatchBuilder, MAX_COPIES_BYTES};
+use super::builder::{BatchBuilder, MAX_COPIES_BYTES, can_address};
 use super::frontend::{is_valid_logged_read, is_valid_write};
 use super::record::{CommandDecoder, Entries, Entry};
 use super::value::{Batch, Broadcast, Command, Placed};
@@ -34,6 +34,7 @@ pub fn rebuild(batch: &Batch, rules: &mut Confinement) -> Option<Batch> {
     require(slices.last().is_none_or(|last| last.shard < membership.next_shard))?;
 
     let mut builder = BatchBuilder::default();
+    builder.follow(membership.format);
     for record in codec::decode_each(&batch.broadcast) {
         let record = record.ok()?;
         if is_covered(&record, rules)? {
@@ -54,7 +55,9 @@ pub fn rebuild(batch: &Batch, rules: &mut Confinement) -> Option<Batch> {
                     builder.push_command(shard, partition, command);
                 }
             }
-            Entry::Addressed(envelope) => push_addressed(&mut builder, envelope.open()?, rules)?,
+            Entry::Addressed(envelope) => {
+                push_addressed(&mut builder, envelope.open(&batch.broadcast)?, rules)?
+            }
         }
         require(builder.size_bytes() <= MAX_BATCH_BYTES)?;
     }
@@ -90,9 +93,8 @@ fn push_addressed(
     require(epoch <= membership.epoch)?;
     // A record of an earlier epoch has no effect, and its first participant tells the client so.
     let recipients = if epoch == membership.epoch { participants } else { &participants[..1] };
-    require(
-        bytes.len() * membership.placement.count_shards_seeing(recipients) <= MAX_COPIES_BYTES,
-    )?;
+    let copies = membership.placement.count_shards_seeing(recipients);
+    require(can_address(bytes.len(), copies, membership.format))?;
     let route = Route::Many(participants.clone());
     let is_covered = match record {
         Addressed::Read { .. } => rules.covers_query(principal, &route, bytes),
@@ -121,6 +123,8 @@ fn is_covered(record: &Broadcast<'_>, rules: &mut Confinement) -> Option<bool> {
             Some(rules.covers_sessions_of(principal))
         }
         Broadcast::Watch(_) => Some(true),
+        // The builder adds again those that it needs.
+        Broadcast::Bodies(_) => Some(false),
         Broadcast::Memory(_)
         | Broadcast::Growth(_)
         | Broadcast::Message(_)

@@ -189,15 +189,15 @@ impl<'a> Entry<'a> {
         }
     }
 
-    /// The offsets of all the positions that it takes, unless it is garbled.
+    /// The offsets of all the positions that it takes, unless it is garbled. `broadcast` is that of its batch.
     #[inline]
-    pub fn offsets(&self) -> Option<Range<u64>> {
+    pub fn offsets(&self, broadcast: &'a [u8]) -> Option<Range<u64>> {
         match self {
             Entry::Command(it) => {
                 let PlacedHead { offset, width, .. } = PlacedHead::decode(it.head)?;
                 Some(u64::from(offset)..u64::from(offset) + u64::from(width))
             }
-            Entry::Addressed(it) => it.open().map(|it| it.offsets()),
+            Entry::Addressed(it) => it.open(broadcast).map(|it| it.offsets()),
         }
     }
 }

@@ -193,6 +193,9 @@ pub enum Broadcast<'a> {
     Message(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
     /// The only broadcast record of a [packed](super::packed) batch. Anywhere else it has no effect.
     Packed(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
+    /// The bodies of [addressed records](super::addressed) whose copies would not fit in the batch. It is the
+    /// batch's first broadcast record, from format 7 on. Anywhere else it has no effect.
+    Bodies(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
 }
 
 /// By a vote, its transaction would add `bytes` to `account`.
@@ -227,6 +230,7 @@ impl Broadcast<'_> {
             | Broadcast::Growth(_)
             | Broadcast::OnBehalf { .. }
             | Broadcast::Packed(_)
+            | Broadcast::Bodies(_)
             | Broadcast::Watch(_) => 0,
         }
     }

@@ -26,7 +26,9 @@ fn addressed_to(shard: u16, batch: &Batch) -> Vec<(Vec<PartitionId>, Opened<'_>)
     let entries = batch.records_for(ShardId(shard)).flat_map(|it| Entry::each(&it.commands));
     let opened = entries.filter_map(|entry| match entry {
         Entry::Command(_) => None,
-        Entry::Addressed(it) => Some((it.recipients().collect(), it.open().unwrap())),
+        Entry::Addressed(it) => {
+            Some((it.recipients().collect(), it.open(&batch.broadcast).unwrap()))
+        }
     });
     opened.collect()
 }
@@ -65,5 +67,27 @@ fn the_votes_of_a_large_transaction_share_one_list_of_recipients_in_each_batch()
         let batch = builder.seal(|_| NodeId(0));
         let (votes, odd) = (addressed_to(1, &batch), partitions((1..1000).step_by(2)));
         assert!(votes.len() == all.len() && votes.iter().all(|(to, _)| *to == odd));
+    }
+}
+
+#[test]
+fn from_format_7_a_body_whose_copies_would_not_fit_is_logged_once() {
+    let (all, placement) = (partitions(0..150), Placement::even(150));
+    let bodies = [vec![1; 60_000], vec![2; 50_000], vec![3; 70_000]];
+    for (format, most_mib) in [(LogFormat::V6, 26), (LogFormat::V7, 8)] {
+        let mut builder = BatchBuilder::default();
+        builder.follow(format);
+        builder.push_broadcast(&Broadcast::Memory(b"report"));
+        let records = bodies.each_ref().map(|it| vote(all[0], it));
+        records.iter().for_each(|it| builder.push_addressed(&all, it, &placement, EPOCH));
+        let batch = builder.seal(|_| NodeId(0));
+        assert_eq!(batch.size_bytes().div_ceil(1 << 20), most_mib);
+        assert!(builder.is_empty());
+        for shard in [0, 149] {
+            let own = batch.for_shard(ShardId(shard));
+            assert!(
+                addressed_to(shard, &own).into_iter().map(|it| it.1.record).eq(records.clone())
+            );
+        }
     }
 }

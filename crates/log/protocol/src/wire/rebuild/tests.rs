@@ -169,7 +169,7 @@ fn the_sender_chooses_neither_positions_nor_the_width() {
     let forged = Batch { width: u32::MAX, broadcast_width: 77, by_shard, ..Batch::default() };
     let rebuilt = rebuild(&forged, &membership(3)).unwrap();
     let entries = rebuilt.by_shard.iter().flat_map(|it| Entry::each(&it.commands));
-    let offsets: Vec<_> = entries.map(|it| it.offsets().unwrap()).collect();
+    let offsets: Vec<_> = entries.map(|it| it.offsets(&[]).unwrap()).collect();
     assert_eq!(offsets, [0..2, 2..4, 4..6, 6..8, 8..10]);
     assert_eq!((rebuilt.width, rebuilt.broadcast_width), (10, 0));
 }
@@ -238,4 +238,19 @@ fn a_batch_that_names_an_unbatcher_passes_only_once_that_has_been_a_member() {
         assert_eq!(rebuild(&batch, &early), None);
         assert_eq!(rebuild(&batch, &later), Some(batch));
     }
+}
+
+#[test]
+fn a_transaction_whose_body_is_broadcast_passes_from_format_7_on() {
+    let (membership, all, bytes) = (membership(150), 0..150, vec![2; 64 << 10]);
+    let honest = batch(|it| {
+        it.follow(membership.format);
+        let record = transaction(all.clone(), &bytes);
+        it.push_addressed(&partitions(all), &record, &membership.placement, EPOCH);
+        it.push_broadcast(&Broadcast::Watch(Scope::All));
+    });
+    let older = Membership { format: crate::LogFormat::V6, ..membership.clone() };
+    let without_bodies = Batch { broadcast: Default::default(), ..honest.clone() };
+    assert!(rebuild(&honest, &older).is_none() && rebuild(&without_bodies, &membership).is_none());
+    assert!(rebuild(&honest, &membership) == Some(honest));
 }
