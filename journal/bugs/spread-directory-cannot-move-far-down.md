@@ -1,8 +1,9 @@
 # A widely spread directory cannot be moved far down in one rename
 
-This bug is open.
+The wrong answer is fixed, and the limit is open. From format 7, such a rename or undelete within a volume is `invalid`, with a message that names the cause. `cross_volume` was false there, and stays between volumes.
+A new error would have been unreadable to gateways of 0.4.0.
 
-**How it shows.** A directory with 128 holders is renamed to a path 200 names deep in its own volume. The answer is `cross_volume`, and nothing changes. The same rename of a whole directory succeeds, so
+**How it shows.** A directory with 128 holders is renamed to a path 200 names deep in its own volume. The answer was `cross_volume`, and nothing changes. The same rename of a whole directory succeeds, so
 the layout shows in an answer, against promise D14. The same answer comes if a split directory would end up more than 2,048 names deep, as it did at 6d81b22.
 
 **Cause.** Each holder keeps a placeholder of about 1 KiB for every directory above the ranges that it holds, so that it can resolve paths and keep quotas by itself. A rename adds its holders times its new ancestors, in one step.
@@ -22,4 +23,4 @@ the layout shows in an answer, against promise D14. The same answer comes if a s
 
 With the most holders that a volume keeps, which is 480, one rename can go 34 levels down. Several renames can go further.
 
-**Test.** `a_spread_directory_can_be_moved_as_far_down_as_a_whole_one` in `metadata/tests/namespace/one_tree/limits.rs` is expected to fail.
+**Tests.** `no_rename_gives_its_holders_more_placeholders_than_the_limit` has the error in each format. `a_spread_directory_can_be_moved_as_far_down_as_a_whole_one` in `metadata/tests/namespace/one_tree/limits.rs` is expected to fail.

@@ -111,6 +111,31 @@ def bury_a_file_under_a_floor(ask: Ask, volume: str, other: str) -> None:
     ask("collect_set", path=volume, on=True)
 
 
+def keep_a_floor_through_other_changes(ask: Ask, volume: str, other: str) -> None:
+    ask("collect_set", path=volume, on=True, overwrites=True)
+    ask("floor", path=volume)
+    ask("create", path=f"{volume}/zebra", data=DATA)
+    ask("collect_set", path=volume, on=True)
+    ask("set_attr", path=f"{volume}/zebra", data="")
+    ask("collect_set", path=volume, on=False, force=True)
+    ask("collect_set", path=volume, on=True)
+    ask("delete", path=f"{volume}/zebra")
+    ask("collect_set", path=volume, on=False, force=True)
+    ask("delete", path=volume)
+
+
+def take_a_floor_away(ask: Ask, volume: str, other: str) -> None:
+    ask("collect_set", path=volume, on=True)
+    for term in "1h", "0s", "1h", "0s":
+        ask("floor", path=volume, term=term)
+        ask("create", path=f"{volume}/zebra")
+        ask("delete", path=f"{volume}/zebra")
+
+
+def exchange_a_volume_with_itself(ask: Ask, volume: str, other: str) -> None:
+    ask("rename", **{"from": volume, "to": volume}, exchange=True)
+
+
 RULES = [
     empty_a_volume_into_its_trash,
     collect_beside_a_trash,
@@ -121,6 +146,9 @@ RULES = [
     exchange_and_move_large_records,
     move_large_records_through_a_trash,
     bury_a_file_under_a_floor,
+    keep_a_floor_through_other_changes,
+    take_a_floor_away,
+    exchange_a_volume_with_itself,
 ]
 
 
@@ -129,9 +157,9 @@ def outcomes(cluster: Any, prefix: str) -> list[str]:
     client = cluster.client(timeout=60)
     found: list[str] = []
 
-    def floor(path: str) -> dict[str, Any]:
-        """Only this release's command line can ask for one."""
-        is_set, _ = cluster.give(NEW, "collect", "on", path, "--floor", "1h", "--timeout", "60")
+    def floor(path: str, term: str = "1h") -> dict[str, Any]:
+        """Only the command line can ask for one."""
+        is_set, _ = cluster.give(NEW, "collect", "on", path, "--floor", term, "--timeout", "60")
         return {} if is_set else {"error": "a refusal"}
 
     def ask(op: str, **fields: Any) -> dict[str, Any]:

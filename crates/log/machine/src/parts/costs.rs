@@ -44,6 +44,11 @@ pub trait Costs: StateMachine {
         here
     }
 
+    /// The account of a command that was logged in `format`. Implement it to change an account in a new format.
+    fn account_in(format: LogFormat, here: PartitionId, command: &[u8]) -> PartitionId {
+        if format < Self::ACCOUNTS_SINCE { here } else { Self::account_of(here, command) }
+    }
+
     /// Another account that the command can make larger. From format 5 on, the command may not grow
     /// while either account is stopped. It is called only while some account is.
     fn second_account_of(_command: &[u8]) -> Option<PartitionId> {
@@ -71,6 +76,7 @@ pub struct CostCalls<S> {
     pub payload_of: fn(&[u8]) -> Payload,
     pub accounts_since: LogFormat,
     pub account_of: fn(PartitionId, &[u8]) -> PartitionId,
+    account_in: fn(LogFormat, PartitionId, &[u8]) -> PartitionId,
     pub second_account_of: fn(&[u8]) -> Option<PartitionId>,
     pub bytes_of_other_accounts: fn(&S) -> Vec<(PartitionId, u64)>,
     pub reserved_bytes: fn(&S) -> Vec<(PartitionId, u64)>,
@@ -84,6 +90,7 @@ impl<S: StateMachine> CostCalls<S> {
         payload_of: |_| Payload::default(),
         accounts_since: LogFormat(0),
         account_of: |here, _| here,
+        account_in: |_, here, _| here,
         second_account_of: |_| None,
         bytes_of_other_accounts: |_| Vec::new(),
         reserved_bytes: |_| Vec::new(),
@@ -91,7 +98,7 @@ impl<S: StateMachine> CostCalls<S> {
 
     /// The account of a command that was logged in `format`.
     pub fn account_in(&self, format: LogFormat, here: PartitionId, command: &[u8]) -> PartitionId {
-        if format < self.accounts_since { here } else { (self.account_of)(here, command) }
+        (self.account_in)(format, here, command)
     }
 
     /// The bytes that `machine` holds for other accounts, while the log is in `format`.
@@ -114,6 +121,7 @@ impl<S: Costs> Parts<S> {
             payload_of: S::payload_of,
             accounts_since: S::ACCOUNTS_SINCE,
             account_of: S::account_of,
+            account_in: S::account_in,
             second_account_of: S::second_account_of,
             bytes_of_other_accounts: S::bytes_of_other_accounts,
             reserved_bytes: S::reserved_bytes,

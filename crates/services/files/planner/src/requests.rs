@@ -23,6 +23,11 @@ pub enum Error {
     TableFull,
     #[error("the directory kept changing while its entries were being moved; try again")]
     Changed,
+    #[error(
+        "a directory in the range is too large to move in one piece, and one that is over 128 names deep \
+         is never divided; split elsewhere, or rename it to a shorter path"
+    )]
+    TooLarge,
     #[error("no serving shard has both room and an unused partition; see `gridlog shard list`")]
     NoDestination,
     #[error("the cluster's answer cannot be read; run matching releases of gridlog")]
@@ -56,6 +61,7 @@ fn answer_in(result: &[u8]) -> Result<Answer, Error> {
         Ok(Reply::Ok(answer)) => Ok(answer),
         Ok(Reply::Err(error)) => Err(error.into()),
         Ok(Reply::Redirect(Redirect::TableFull)) => Err(Error::TableFull),
+        Ok(Reply::Redirect(Redirect::TooLarge)) => Err(Error::TooLarge),
         Ok(Reply::Redirect(_)) => Err(Error::Changed),
         _ => Err(Error::Unreadable),
     }

@@ -117,7 +117,7 @@ impl Namespace {
             return Err(Error::NotFound);
         };
         refuse_if(is_below(from, to) || is_below(to, from), Error::Invalid)?;
-        refuse_if(from != to && (is_volume(from) || is_volume(to)), Error::CrossVolume)?;
+        refuse_if(is_volume(from) || is_volume(to), Error::CrossVolume)?;
         check_identity(Some(one), guards[0]).and(check_identity(Some(other), guards[1]))?;
         if from != to {
             one.check_token(guards[0].token, at).and(other.check_token(guards[1].token, at))?;

@@ -315,6 +315,14 @@ impl Costs for Spy {
         Namespace::second_account_of(command)
     }
 
+    fn account_in(
+        format: gridlog_protocol::LogFormat,
+        here: PartitionId,
+        command: &[u8],
+    ) -> PartitionId {
+        Namespace::account_in(format, here, command)
+    }
+
     fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
         Namespace::account_of(here, command)
     }

@@ -17,7 +17,7 @@ pub enum Collection {
     /// Those, and the former data of each file that is given other data.
     FilesAndOverwrites,
     /// Either of those, and no collector hears of a death for `floor_s` of log time. Until then it can be
-    /// [undone](Op::Revive). Setting one of the others keeps the floor that the volume has. Since format 6.
+    /// [undone](Op::Revive). Setting one of the others keeps the volume's floor, and under a floor its overwrites.
     WithFloor { has_overwrites: bool, floor_s: u32 },
 }
 
@@ -94,9 +94,11 @@ impl Collection {
     }
 
     /// What a volume collects once it is given this in place of `old`. A floor of 0 is stored as none.
-    pub(crate) fn replacing(self, old: Option<Collection>) -> Collection {
-        let has_overwrites = self.has_overwrites();
+    pub(crate) fn replacing(self, old: Option<Collection>, format: LogFormat) -> Collection {
         let giver = if let Collection::WithFloor { .. } = self { Some(self) } else { old };
+        let giver = giver.filter(|it| it.floor_s() > 0);
+        let has_overwrites = self.has_overwrites()
+            || format >= LogFormat::V7 && giver.is_some_and(Collection::has_overwrites);
         match giver.map_or(0, Collection::floor_s) {
             0 => Collection::with_overwrites(has_overwrites),
             floor_s => Collection::WithFloor { has_overwrites, floor_s },

@@ -20,7 +20,14 @@ const XATTR_RULES: &str = "an entry may have 256 extended attributes, whose name
 impl Op<'_> {
     /// The cause, for an operation that was refused as [`Error::Invalid`].
     pub fn why_invalid(self) -> String {
-        self.fault().unwrap_or_else(|| self.fault_in_tree().into())
+        self.fault().unwrap_or_else(|| match self {
+            // A link has no lease.
+            Op::UpdateHeld { fields, .. } if fields.xattrs.is_empty() => TOO_FAR_TO_FOLLOW.into(),
+            Op::UpdateHeld { .. } => {
+                format!("either {TOO_FAR_TO_FOLLOW}, or this fails: {XATTR_RULES}")
+            }
+            _ => self.fault_in_tree().into(),
+        })
     }
 
     /// Why this transaction was refused at a step.
@@ -35,6 +42,12 @@ impl Op<'_> {
 
     /// What makes it invalid in any tree.
     fn fault(self) -> Option<String> {
+        // Without a step it has no path either.
+        if let Op::Txn { count, .. } = self
+            && !(1..=MAX_TXN_STEPS).contains(&count)
+        {
+            return Some(format!("a transaction has 1 to 64 steps, and this has {count}"));
+        }
         let target = self.destination().unwrap_or(self.path());
         let (from, to) = match (Path::parse(self.path()), Path::parse(target)) {
             (Ok(from), Ok(to)) => (from, to),
@@ -50,9 +63,6 @@ impl Op<'_> {
             | Op::CollectList { limit: Some(0), .. } => Some("a limit is at least 1"),
             Op::List { after, .. } | Op::ListFull { after, .. } => {
                 (after?.len() > MAX_NAME_BYTES).then_some("`after` is at most 255 bytes")
-            }
-            Op::Txn { count, .. } if !(1..=MAX_TXN_STEPS).contains(&count) => {
-                return Some(format!("a transaction has 1 to 64 steps, and this has {count}"));
             }
             Op::Txn { steps, .. } if steps.len() > MAX_TXN_BYTES => {
                 Some("the steps of a transaction take at most 64 KiB")
@@ -110,9 +120,20 @@ impl Op<'_> {
     fn fault_in_tree(self) -> &'static str {
         match self.general() {
             _ if self.needs_format_6() => {
-                "a floor needs `gridlog upgrade finish`, and a volume that no uneven restore has left in dispute"
+                "an uneven restore has left this volume in dispute; copy it to another"
             }
-            Op::Move { .. } | Op::Undelete { .. } => ONLY_IN_VOLUMES,
+            _ if self.needs_format_7() => {
+                "a delete can expect leases only after `gridlog upgrade finish`"
+            }
+            Op::Move { to, .. } | Op::Undelete { to, .. } if to.rfind('/') == Some(0) => {
+                ONLY_IN_VOLUMES
+            }
+            Op::Move { .. } | Op::Exchange { .. } | Op::Undelete { .. } => {
+                "either an uneven restore has left the volume in dispute, or a directory that is spread over many \
+                 partitions would go too many levels down at once; take that there in several renames, to at \
+                 most 2,048 names"
+            }
+            Op::Lease { .. } if self.held_lease().is_some() => TOO_FAR_TO_FOLLOW,
             Op::Update { fields, .. } if fields.size.is_none() && fields.data.is_none() => {
                 XATTR_RULES
             }
@@ -130,18 +151,20 @@ impl Op<'_> {
             Op::CollectSet { .. } => {
                 "an uneven restore has left this volume in dispute, so it cannot collect; copy it to another"
             }
-            Op::Scan { .. } => "a node of release 0.3 cannot scan; finish the upgrade first",
             _ if self.is_about_layout() => {
                 "the request makes no sense: check its path and its boundaries"
             }
             _ => {
-                "the cluster does not know this operation; check that it is no older than this client"
+                "either an uneven restore has left this volume in dispute, or the cluster is older than this client \
+                 and does not know the operation"
             }
         }
     }
 }
 
 const ONLY_IN_VOLUMES: &str = "files live only inside volumes; make one with mkdir, such as /acme";
+const TOO_FAR_TO_FOLLOW: &str =
+    "renames have taken the leased file to a path of over 32 KiB, where no write can follow it";
 const GUARD_RULE: &str = "a guard or a token must be below 2^53";
 
 /// Which rule a text that is not a path breaks.

@@ -19,6 +19,7 @@ pub struct DeadRow {
 /// What one partition keeps of a volume's deleted entries. The volume's [holders](Op::Holders) have it all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Remains {
+    /// While collection is off, the home partition gives the floor that it keeps, if there is one.
     pub collection: Option<Collection>,
     pub dead_files: u64,
     pub oldest_dead_age_ms: u64,

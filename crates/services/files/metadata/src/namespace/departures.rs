@@ -14,7 +14,7 @@ use crate::hidden::is_hidden;
 use crate::path::Path;
 use crate::store::Names;
 
-/// A home remembers this many pairs of volumes.
+/// A home remembers this many pairs of volumes. The holder of an older lease may have to search every volume.
 const REMEMBERED: usize = 256;
 /// A rename of more entries is taken to move a lease, if their partition has any.
 const MOST_ENTRIES_EXAMINED: u64 = 256;
@@ -23,6 +23,14 @@ const MOST_ENTRIES_EXAMINED: u64 = 256;
 /// name. It outlives a deleted volume, and no write's result depends on it.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departures(Vec<(u64, Departure)>);
+
+impl Departure {
+    /// Stands for the departures that the home of `volume` no longer remembers. No lease departs to its own
+    /// volume, or at this position. A client of release 0.4 only searches the volume once more.
+    pub fn forgotten(volume: &str) -> Departure {
+        Departure { volume: volume.into(), at: Position(0) }
+    }
+}
 
 impl Departures {
     pub fn size_bytes(&self) -> u64 {
@@ -72,10 +80,17 @@ impl Namespace {
             *other == source && it.at.0 > lease.token && among.is_none_or(is_among)
         };
         let split = self.layout.find(volume).filter(|split| split.row.ledger.is_some());
+        let mut departures = Vec::from_iter(all.iter().filter(is_wanted).map(|(_, it)| it.clone()));
+        if all.len() == REMEMBERED
+            && all[0].1.at.0 > lease.token
+            && partition_of(name) == self.partition
+        {
+            departures.push(Departure::forgotten(name));
+        }
         Answer::Located {
             path: self.store.find_lease(name, lease.token, lease.id, MAX_FOLLOWED_PATH_BYTES),
             holders: split.into_iter().flat_map(|split| split.totals.holders()).collect(),
-            departures: all.iter().filter(is_wanted).map(|(_, it)| it.clone()).collect(),
+            departures,
         }
     }
 }

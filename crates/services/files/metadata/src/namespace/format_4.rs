@@ -30,10 +30,11 @@ pub fn governs(at: Moment) -> bool {
     at.format < LogFormat::V5
 }
 
-/// Refuses an operation that did not decode in `format`, which may be this one or the next.
+/// Refuses an operation that did not decode in `format`, which may be this one or a later one.
 #[inline]
 pub fn check_is_known(format: LogFormat, op: &Op<'_>) -> Result<(), Error> {
-    let is_unknown = format < LogFormat::V6 && op.needs_format_6()
+    let is_unknown = format < LogFormat::V7 && op.needs_format_7()
+        || format < LogFormat::V6 && op.needs_format_6()
         || format < LogFormat::V5 && op.needs_format_5();
     if is_unknown { Err(Error::Invalid) } else { Ok(()) }
 }

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use gridlog_machine::{PartitionId, StateMachine};
+use gridlog_machine::{LogFormat, PartitionId, StateMachine};
 
 use super::Namespace;
-use crate::api::{Op, ROOT_PARTITION, decode_command, partition_of};
+use crate::api::{Op, ROOT_PARTITION, decode_command, is_about_young_rows, partition_of};
 use crate::hidden::queue_of;
 use crate::store::{DirectoryId, EntryId, Packed};
 
@@ -21,12 +21,23 @@ pub fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
     match decode_command(command) {
         // These did not decode in format 4, and add nothing but to a trash, which is at its home.
         Ok((op, _)) if op.needs_format_5() => here,
-        // These did not decode in format 5. A file that is revived takes the place of its row.
+        // These did not decode in format 5.
         Ok((op, _)) if op.needs_format_6() => here,
         Ok((op, _)) if here != ROOT_PARTITION => {
             partition_of(op.destination().unwrap_or(op.path()))
         }
         _ => here,
+    }
+}
+
+/// A revival takes the place of its row, and an administrator sends it to save a file. So it is charged to the
+/// catalogue's small account, which stops only once the shard's grace is running out.
+pub fn account_in(format: LogFormat, here: PartitionId, command: &[u8]) -> PartitionId {
+    let is_revival = || matches!(decode_command(command), Ok((Op::Revive { .. }, _)));
+    if format >= LogFormat::V7 && is_about_young_rows(command) && is_revival() {
+        ROOT_PARTITION
+    } else {
+        account_of(here, command)
     }
 }
 

@@ -79,6 +79,7 @@ impl Namespace {
         disposal.edit().next_step = None;
         for volume in collecting.keys() {
             self.disown_dead_directories(volume);
+            self.keep_floor(volume);
             self.close_queue(volume, &mut Actions::default());
         }
         let families = BTreeSet::from_iter(disputed.iter().map(|name| family_of(name)));

@@ -255,12 +255,12 @@ impl Store {
         &self,
         top: DirectoryId,
         most: usize,
-        is_wanted: impl Fn(&Grant) -> bool,
+        mut is_wanted: impl FnMut(&Grant) -> bool,
     ) -> GrantSearch {
         let (mut examined, mut ends_ms) = (0, None);
         let scan = self.scan_for_leases(top, |_, _, grant| {
             examined += 1;
-            ends_ms = ends_ms.max(grant.filter(&is_wanted).map(|it| it.ends_ms));
+            ends_ms = ends_ms.max(grant.filter(&mut is_wanted).map(|it| it.ends_ms));
             if ends_ms.is_some() || examined > most { Break(()) } else { Continue(()) }
         });
         GrantSearch { ends_ms, examined, is_complete: scan.is_continue() }

@@ -74,4 +74,22 @@ fn each_mistake_is_named() {
         assert_explained(&mut service, Txn::from_iter([delete("/v/d"), step]).op(), cause);
     }
     assert_explained(&mut service, Txn::from_iter([delete(path); 65]).op(), "this has 65");
+    assert_explained(&mut service, Txn::default().op(), "this has 0");
+}
+
+#[test]
+fn what_only_a_dispute_can_refuse_names_it() {
+    for op in [Op::QuotaGet { path: "/v" }, rename("/v/a", "/v/z"), delete("/v/d")] {
+        assert!(op.why_invalid().contains("in dispute"), "{op:?}");
+    }
+}
+
+#[test]
+fn a_write_that_cannot_follow_its_lease_says_so() {
+    let (path, guard) = ("/v/f", Guard { token: Some(7), ..Guard::default() });
+    let release = Op::Lease { path, if_id: None, action: LeaseAction::Release { token: 7 } };
+    let resize = Op::Update { path, fields: Fields { size: Some(1), ..Fields::default() }, guard };
+    for op in [release, resize] {
+        assert!(op.following(Some(5)).unwrap().why_invalid().contains("over 32 KiB"), "{op:?}");
+    }
 }

@@ -4,21 +4,27 @@
 //! rows, and only young ones can be revived.
 //!
 //! **Invariant: a row that has been due stays due.** A collector may hold its page. So when the floor changes, the
-//! queue's own record notes in `ctime_ms` the log time before which all was due.
+//! queue's own record notes in `ctime_ms` the log time before which all was due. No later row counts as older than that.
+//!
+//! **Invariant: only a [`Collection::WithFloor`] changes the floor.** While collection is off, the home partition
+//! keeps it in an empty hidden directory, which goes with the volume.
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
 
 use gridlog_machine::parts::Restoring;
-use gridlog_machine::{Moment, POSITIONS_PER_GENERATION};
+use gridlog_machine::{Actions, Moment, POSITIONS_PER_GENERATION};
 
+use super::QUEUE_ID;
 use super::queue::{RowName, dead_file};
-use crate::api::{DeadRow, FULL_PAGE_BYTES, MAX_PAGE_ENTRIES, Op, Redirect, Remains};
+use crate::api::{
+    Collection, DeadRow, FULL_PAGE_BYTES, Kind, MAX_PAGE_ENTRIES, Op, Redirect, Remains,
+};
 use crate::api::{partition_of, volume_of};
 use crate::hidden::{queue_of, trash_of};
-use crate::namespace::Namespace;
+use crate::namespace::{Namespace, format_6};
 use crate::path::Path;
-use crate::store::{Packed, Usage};
+use crate::store::{DirectoryId, Packed, Record, Usage};
 
 #[derive(Clone, Copy)]
 pub(super) struct Floor {
@@ -36,10 +42,20 @@ impl Floor {
         }
     }
 
-    /// What was queued before this log time is due at `log_ms`.
-    pub fn due_before_ms(self, log_ms: u64) -> u64 {
-        self.settled_ms.max((log_ms + 1).saturating_sub(self.age_ms))
+    /// The `settled_ms` of the floor that takes this one's place.
+    pub fn settle(self, at: Moment, next: Collection) -> u64 {
+        let youngest_ms =
+            if format_6::governs(at) { at.log_ms } else { at.log_ms.max(self.settled_ms) };
+        match next.floor_s() {
+            0 if format_6::governs(at) => 0,
+            0 => self.settled_ms,
+            _ => self.settled_ms.max((youngest_ms + 1).saturating_sub(self.age_ms)),
+        }
     }
+}
+
+fn path_of_kept_floor(volume: &str) -> String {
+    queue_of(volume) + "-off"
 }
 
 fn path_of_row(volume: &str, row: DeadRow) -> String {
@@ -51,6 +67,36 @@ impl Namespace {
     pub(super) fn floor_of(&self, volume: &str) -> Option<Floor> {
         let age_ms = 1000 * u64::from(self.collection_of(volume)?.floor_s());
         Some(Floor { age_ms, settled_ms: self.hidden_record(&queue_of(volume))?.ctime_ms })
+    }
+
+    /// The moment at which a file that dies now joins `queue`. It is a millisecond late if a floor has just been raised from 0.
+    pub(super) fn moment_of_death(&self, at: Moment, queue: DirectoryId) -> Moment {
+        if format_6::governs(at) {
+            return at;
+        }
+        let settled_ms = self.store.entry_of(queue).map_or(0, |it| it.unpack().ctime_ms);
+        Moment { log_ms: at.log_ms.max(settled_ms), ..at }
+    }
+
+    /// What the volume collected under its floor, if collection is off. Only its home knows.
+    pub(in crate::namespace) fn kept_floor(&self, volume: &str) -> Option<Collection> {
+        let Record { mode, owner, .. } = self.hidden_record(&path_of_kept_floor(volume))?;
+        Some(Collection::WithFloor { has_overwrites: mode != 0, floor_s: owner })
+    }
+
+    /// Call it before the volume's queue is closed.
+    pub(in crate::namespace) fn keep_floor(&mut self, volume: &str) {
+        if let Some(Collection::WithFloor { has_overwrites, floor_s }) = self.collection_of(volume)
+            && partition_of(volume) == self.partition
+        {
+            let (mode, owner) = (has_overwrites.into(), floor_s);
+            let record = Record { mode, owner, ..Record::blank(Kind::Directory, QUEUE_ID) };
+            self.set_entry(Path::of_stored(&path_of_kept_floor(volume)), Some(&record));
+        }
+    }
+
+    pub(in crate::namespace) fn drop_kept_floor(&mut self, volume: &str, actions: &mut Actions) {
+        self.discard(Path::of_stored(&path_of_kept_floor(volume)), actions);
     }
 
     /// The log time until which an [`Op::Revive`] may commit, if this partition has the row that it describes.
@@ -107,7 +153,7 @@ impl Namespace {
             Continue(())
         });
         Ok(Remains {
-            collection: self.collection_of(volume),
+            collection: self.collection_of(volume).or_else(|| self.kept_floor(volume)),
             dead_files: used_in(&queue_of(volume)).names - self.sources_of(volume).len() as u64,
             oldest_dead_age_ms: oldest.unwrap_or_default(),
             trash_records: used_in(trash).names,

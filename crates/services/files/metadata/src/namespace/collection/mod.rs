@@ -22,7 +22,7 @@ use gridlog_machine::{Actions, Moment, PartitionId, Position, codec};
 use serde::{Deserialize, Serialize};
 
 pub use self::queue::overwrites;
-use super::{Namespace, format_4};
+use super::{Namespace, format_4, format_6};
 use crate::api::{Collection, Kind, MAX_NUMBER, ROOT_PARTITION, partition_of, volume_of};
 use crate::hidden::{queue_of, trash_of};
 use crate::path::Path;
@@ -69,9 +69,13 @@ impl Namespace {
             if !format_4::governs(at) {
                 self.disown_dead_directories(volume);
             }
+            if !format_6::governs(at) {
+                self.keep_floor(volume);
+            }
             return self.close_queue(volume, actions);
         };
-        self.open_queue(at, volume, collection.replacing(self.collection_of(volume)));
+        self.drop_kept_floor(volume, actions);
+        self.open_queue(at, volume, collection.replacing(self.collection_of(volume), at.format));
         if self.partition == partition_of(volume) {
             let holders = self.holders_with_trash(volume);
             holders.into_iter().for_each(|holder| self.add_source(at, volume, holder));
@@ -81,8 +85,7 @@ impl Namespace {
     /// It does nothing in a partition that has neither a queue nor a part of the volume.
     pub(super) fn open_queue(&mut self, at: Moment, volume: &str, collection: Collection) {
         if self.holds_part_of(volume) || self.collection_of(volume).is_some() {
-            let floor = self.floor_of(volume).filter(|_| collection.floor_s() > 0);
-            let ctime_ms = floor.map_or(0, |old| old.due_before_ms(at.log_ms));
+            let ctime_ms = self.floor_of(volume).map_or(0, |old| old.settle(at, collection));
             self.disposal.edit().collecting.insert(volume.into(), collection);
             let record = Record { ctime_ms, ..Record::blank(Kind::Directory, QUEUE_ID) };
             self.set_entry(Path::of_stored(&queue_of(volume)), Some(&record));

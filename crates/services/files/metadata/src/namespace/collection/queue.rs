@@ -122,6 +122,7 @@ impl Namespace {
         files: &[Record],
         is_overwrite: bool,
     ) {
+        let at = self.moment_of_death(at, queue);
         let name_of = |file: &Record| RowName::of([at.commit.0, file.id]);
         if let [file] = files {
             return self.store.add_file(

@@ -7,7 +7,7 @@ use super::trash::Ends;
 use super::votes::{End, Evidence, Fact, Statement};
 use crate::api::{partition_of, volume_of};
 use crate::namespace::Namespace;
-use crate::store::EntryId;
+use crate::store::{DirectoryId, EntryId};
 
 impl Namespace {
     pub(super) fn state_collection(&self, ends: Ends<'_>, vote: &mut Statement) {
@@ -46,6 +46,11 @@ impl Namespace {
                 self.open_queue(at, volume, collection);
             } else if self.collection_of(volume).is_some() {
                 self.add_source(at, volume, holder);
+            }
+        }
+        for volume in ends.into_iter().flatten().filter(|it| it.depth() == 1).map(|it| it.name()) {
+            if self.store.get(DirectoryId::ROOT, volume).is_none() {
+                self.drop_kept_floor(volume, actions);
             }
         }
         self.retire_queues(at, actions);

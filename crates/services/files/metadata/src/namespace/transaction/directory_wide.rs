@@ -24,7 +24,7 @@ use crate::hidden::TRASH;
 use crate::layout::{Row, SplitDirectory};
 use crate::namespace::quota::{Room, Shortfall};
 use crate::namespace::rename::{Move, Rename};
-use crate::namespace::{Namespace, format_4};
+use crate::namespace::{Namespace, format_4, format_6};
 use crate::store::{DirectoryId, EntryId, Usage};
 
 /// Leaves room in the old home's vote for whatever else it says.
@@ -193,9 +193,11 @@ pub fn judge<'a>(
         return Err(Redirect::NeedsHolders.into());
     }
     let rows = evidence.or_payload(evidence.rows).filter(|_| changes_home(rename));
-    // No waiting helps, so this is the `EXDEV` on which tools such as `mv` copy instead.
+    // No waiting helps. Between volumes this is the `EXDEV` on which tools such as `mv` copy instead.
     if evidence.is_too_deep {
-        return Err(Error::CrossVolume.into());
+        let is_undelete = rename.from.volume().is_some_and(|it| it.starts_with(TRASH));
+        let is_exdev = rename.crosses_volumes() && !is_undelete || format_6::governs(at);
+        return Err(if is_exdev { Error::CrossVolume } else { Error::Invalid }.into());
     }
     if changes_home(rename) && rows.is_none() {
         return Err(Redirect::TableFull.into());

@@ -122,6 +122,10 @@ pub enum Fact<'a> {
     UnreadLeases,
     /// From the partition that a receipt names: it has that whole page of dead files.
     HasPage,
+    /// From the home partition of a volume that does not collect: what it collected under its floor.
+    KeptFloor(Collection),
+    /// From any holder: how many of the leases that a recursive delete expects are below its target, and the first of their ends.
+    HasExpectedLeases { count: usize, until_ms: u64 },
 }
 
 impl Fact<'_> {
@@ -396,6 +400,9 @@ pub struct Evidence<'a> {
     pub has_unread_leases: bool,
     pub owes_files: bool,
     pub has_page: bool,
+    pub kept_floor: Option<Collection>,
+    /// For each holder that has any: how many, and until when they all live.
+    pub expected_leases: Vec<(usize, u64)>,
     /// For a leg of an exchange: the entry that leaves the target's name.
     pub exchanged: Option<Found>,
     /// The participants that have yet to state their legs, and the legs of those that have.
@@ -521,6 +528,10 @@ impl<'a> Evidence<'a> {
                 Fact::KeepsReplaced => self.keeps_replaced = true,
                 Fact::UnreadLeases => self.has_unread_leases = true,
                 Fact::HasPage => self.has_page = true,
+                Fact::KeptFloor(collection) => self.kept_floor = Some(collection),
+                Fact::HasExpectedLeases { count, until_ms } => {
+                    self.expected_leases.push((count, until_ms))
+                }
                 Fact::OwesFiles => self.owes_files = true,
                 Fact::DefersLegs => self.deferring.push(voter),
                 Fact::Legs(legs) => {

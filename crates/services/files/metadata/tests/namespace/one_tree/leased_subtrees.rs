@@ -116,3 +116,28 @@ fn an_old_lease_behind_many_that_have_run_out_keeps_its_directory_from_the_trash
         assert_eq!(service.run(delete_all("/v/d")), expected);
     }
 }
+
+#[test]
+fn a_recursive_delete_needs_the_leases_that_it_expects_to_live_below_it() {
+    each_service(|mut service, [one, other]| {
+        let run = |service: &Service, expected: &[u64], others: Option<&[u64]>| {
+            let tokens = |all: &[u64]| LeaseTokens::from_iter(all.iter().copied());
+            let (expected, others) = (tokens(expected), others.map(tokens));
+            service
+                .clone()
+                .run(delete_all("/v/d").ending_leases(expected.expected(others.as_ref())))
+        };
+        let lost = Err(Error::LeaseLost);
+        assert_eq!(run(&service, &[one, other, one], Some(&[])), DONE);
+        assert_eq!([Some(&[other][..]), None].map(|it| run(&service, &[one], it)), [DONE, DONE]);
+        assert_eq!(run(&service, &[one], Some(&[])), HELD);
+        assert_eq!(run(&service, &[one, other + 1], None), lost);
+        service.at.log_ms += 101;
+        assert_eq!(run(&service, &[one, other], None), lost);
+        assert_eq!(run(&service, &[other], None), DONE);
+        service.run(rename("/v/d/x", "/v/e/x")).unwrap();
+        assert_eq!(run(&service, &[other], None), lost);
+        service.at.format = gridlog_machine::LogFormat::V6;
+        assert_eq!(run(&service, &[other], None), Err(Error::Invalid));
+    });
+}

@@ -56,7 +56,7 @@ fn no_rename_takes_a_split_directory_deeper_than_any_path_can_reach() {
     service.split("/v/e");
     service.split("/v/e/f");
     let mut move_under = |depth| service.run(rename("/v/e", &(at_depth(depth) + "/e")));
-    assert_eq!(move_under(MAX_SPLIT_DEPTH - 1), Err(Error::CrossVolume));
+    assert_eq!(move_under(MAX_SPLIT_DEPTH - 1), Err(Error::Invalid));
     assert_eq!(move_under(MAX_SPLIT_DEPTH - 2), Ok(Answer::Done));
 }
 
@@ -125,8 +125,13 @@ fn no_rename_gives_its_holders_more_placeholders_than_the_limit() {
     old_journal.at.format = LogFormat::V2;
     assert_eq!(old_journal.run(rename("/v/d", &too_deep)), Ok(Answer::Done));
 
+    let mut format_6 = service.clone();
+    format_6.at.format = LogFormat::V6;
+    assert_eq!(format_6.run(rename("/v/d", &too_deep)), Err(Error::CrossVolume));
+
     let before = size(&service);
-    assert_eq!(service.run(rename("/v/d", &too_deep)), Err(Error::CrossVolume));
+    assert_eq!(service.run(rename("/v/d", &too_deep)), Err(Error::Invalid));
+    assert!(rename("/v/d", &too_deep).why_invalid().contains("in several renames"));
     assert_eq!(service.run(rename("/v/d", &deepest)), Ok(Answer::Done));
     assert!(size(&service) - before <= 16 << 20);
 }
@@ -138,7 +143,7 @@ fn a_spread_directory_can_be_moved_as_far_down_as_a_whole_one() {
     spread_widely(&mut service, "v", 1000, 127);
     let target = below_split_chain(&mut service, 200);
     let outcome = service.run(rename("/v/d", &target));
-    assert_ne!(outcome, Err(Error::CrossVolume), "spread-directory-cannot-move-far-down");
+    assert_eq!(outcome, Ok(Answer::Done), "spread-directory-cannot-move-far-down");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gridlog_machine::parts::Restoring;
+use gridlog_machine::parts::{Costs, Restoring};
 use gridlog_machine::{LogFormat, POSITIONS_PER_GENERATION};
 
 use super::collection::{FORCED_OFF, ON};
@@ -39,7 +39,7 @@ fn bereaved() -> (Service, DeadRow) {
 }
 
 impl Service {
-    fn remains(&mut self, queue: PartitionId) -> Remains {
+    pub fn remains(&mut self, queue: PartitionId) -> Remains {
         let from = DeadRow { queue, position: 0, id: 0 };
         match self.send_to(queue, Op::Remains { path: "/v", from, limit: 10 }) {
             Reply::Ok(Answer::Remains(remains)) => *remains,
@@ -183,4 +183,15 @@ fn the_holders_together_show_the_size_and_the_age_of_what_is_kept() {
     let (own, source) = (service.remains(home()), service.remains(A));
     assert_eq!((own.trash_records, own.trash_bytes, own.oldest_trash_age_ms), (3, 7, 5000));
     assert_eq!((own.dead_files, source.dead_files, source.oldest_dead_age_ms), (0, 1, 5000));
+}
+
+#[test]
+fn from_format_7_a_revival_does_not_stop_with_its_volume() {
+    let account = |format, op| Namespace::account_in(format, home(), &codec::encode(&op));
+    let revival = revive("/v/a", bereaved().1);
+    assert_eq!(
+        [LogFormat::V6, LogFormat::V7].map(|it| account(it, revival)),
+        [home(), ROOT_PARTITION]
+    );
+    assert_eq!(account(LogFormat::V7, create("/v/a", 0)), home());
 }

@@ -10,13 +10,13 @@ use crate::api::{
 };
 use crate::namespace::command::Refusal;
 use crate::namespace::entry::{check_entry, check_guard, check_is_expected, check_token};
-use crate::namespace::format_4;
 use crate::namespace::quota::Amounts;
 use crate::namespace::rename::Rename;
 use crate::namespace::transaction::rename::RenameEffect;
 use crate::namespace::transaction::votes::{End, Evidence};
 use crate::namespace::transaction::{Effect, Halt, entry, limits, rename};
 use crate::namespace::trash::NOTES;
+use crate::namespace::{format_4, format_6};
 use crate::path::Path;
 use crate::store::{Record, Usage};
 
@@ -135,7 +135,9 @@ impl Compound<'_> {
         }
         // A quota's refusal comes first, and only the whole plan shows whether there is one.
         legs.iter_mut().for_each(|leg| leg.assume_space(at));
-        let plan = self.plan(at, whole, &legs, &moves).map_err(|_| Error::NoSpace.into());
+        let plan = self.plan(at, whole, &legs, &moves);
+        let plan =
+            plan.map_err(|why| if format_6::governs(at) { Error::NoSpace.into() } else { why });
         then(plan.map(|plan| Plan { lacks_space: true, wishes: None, ..plan }))
     }
 
@@ -243,7 +245,9 @@ impl<'a> Case<'a> {
                 if evidence.owes_files {
                     return Err(Error::NotEmpty.into());
                 }
-                Ok((StepEffect::SetCollection(collection), Answer::Done))
+                let resumed = evidence.kept_floor.zip(collection);
+                let resumed = resumed.map(|(old, new)| new.replacing(Some(old), self.at.format));
+                Ok((StepEffect::SetCollection(resumed.or(collection)), Answer::Done))
             }
             Op::Limit { if_id, names, bytes, .. } => {
                 let judged = limits::judge(path, if_id, Usage::limited_to(names, bytes), evidence);
@@ -305,6 +309,10 @@ impl<'a> Case<'a> {
             // The lease at which a holder stopped has run out since it voted.
             true => return Err(Redirect::Busy.into()),
             false => growth.lose(path, weight),
+        }
+        let live = self.legs[0].expected_leases.iter().filter(|it| it.1 >= self.at.log_ms);
+        if live.map(|it| it.0).fold(0, usize::saturating_add) < op.ended_leases().expected().len() {
+            return Err(Error::LeaseLost.into());
         }
         let effect = match self.to_trash(growth)? {
             Some(dropped) => StepEffect::Trash { dropped, replacement: None },
@@ -374,7 +382,7 @@ impl<'a> Case<'a> {
         if from.is_below(to) || to.is_below(from) {
             return Err(Error::Invalid.into());
         }
-        if from != to && (from.depth() == 1 || to.depth() == 1) {
+        if (from.depth() == 1 || to.depth() == 1) && !(from == to && format_6::governs(self.at)) {
             return Err(Error::CrossVolume.into());
         }
         let ends = || records.iter().zip(guards);

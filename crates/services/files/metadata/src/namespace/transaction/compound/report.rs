@@ -175,10 +175,15 @@ impl Namespace {
                 let Ok(top) = self.store.resolve(step.path) else { return };
                 let is_alone = voter.transaction.participants.is_empty();
                 let most = if is_alone { MOST_EXAMINED_ALONE } else { usize::MAX };
-                let is_ended = ended.matcher();
+                let (is_ended, expected, mut ends) =
+                    (ended.matcher(), ended.expected(), Vec::new());
                 let search = self.store.find_grant_below(top, most, |grant| {
+                    ends.extend(expected.contains(&grant.token).then_some(grant.ends_ms));
                     grant.ends_ms >= voter.at.log_ms && !is_ended(grant.token)
                 });
+                if let Some(&until_ms) = ends.iter().min() {
+                    leg.say(Fact::HasExpectedLeases { count: ends.len(), until_ms });
+                }
                 leg.say(Fact::Work(EXAMINED_ENTRY_WORK * search.examined));
                 search.ends_ms.inspect(|&it| leg.say(Fact::LeasedUntil(it)));
                 if !search.is_complete {
@@ -187,6 +192,9 @@ impl Namespace {
             }
             (Op::CollectSet { collection: None, .. }, _) if self.owes_files(step.path.name()) => {
                 leg.say(Fact::OwesFiles);
+            }
+            (Op::CollectSet { collection: Some(_), .. }, _) => {
+                self.kept_floor(step.path.name()).inspect(|&it| leg.say(Fact::KeptFloor(it)));
             }
             _ => {}
         }
