@@ -17,3 +17,12 @@ only a position after a `forget`, as [a gateway's caller did](forget-ends-gatewa
 **Test.** The fault case of this name, and `a_waiting_follower_passes_over_a_floor_only_if_it_has_missed_nothing`.
 
 **Cost.** 16 bytes for each partition in memory, and up to 8 in its checkpoint.
+
+## Deletes of other streams
+
+From format 7, a partition also keeps a hash of the name in each of its last 8 deletes, with the position of the delete before it. A follower goes on if none of those since its last poll has its own name.
+It still gets the error after more deletes than that in one of the 65,536 partitions between two polls, or if it comes back with only a position. Nothing bounded can tell then, and going on could skip records.
+
+**Test.** `from_format_7_deletes_of_other_streams_do_not_end_a_waiting_follower`.
+
+**Cost.** Up to 128 bytes for each partition that has had deletes, which no account counts.

@@ -15,6 +15,7 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::tombstones::Delete;
 use crate::api::{
     Answer, Info, MAX_PAGE_BYTES, Op, Rejection, Request, Retention, WhenFull, volume_of,
 };
@@ -46,6 +47,8 @@ pub struct Store {
     bytes_by_account: Vec<(PartitionId, u64)>,
     /// The log position of the last delete of a stream that had records. It is zero before format 5.
     last_delete: Checked<u64>,
+    /// The latest of those deletes, the oldest first. It is empty before format 7.
+    recent_deletes: Checked<Vec<Delete>>,
 }
 
 #[derive(Clone)]
@@ -77,7 +80,8 @@ impl StateMachine for Store {
 
     fn new(partition: PartitionId) -> Store {
         let (streams, digest, bytes_by_account, last_delete) = Default::default();
-        Store { partition: Checked::new(partition), streams, digest, bytes_by_account, last_delete }
+        let (partition, recent_deletes) = (Checked::new(partition), Checked::default());
+        Store { partition, streams, digest, bytes_by_account, last_delete, recent_deletes }
     }
 
     fn apply(&mut self, at: Moment, command: &[u8], result: &mut Vec<u8>) {
@@ -97,7 +101,8 @@ impl StateMachine for Store {
     }
 
     fn digest(&self) -> u64 {
-        self.digest.wrapping_add(*self.last_delete)
+        let deletes = self.recent_deletes.iter().map(Delete::digest);
+        deletes.fold(self.digest.wrapping_add(*self.last_delete), u64::wrapping_add)
     }
 
     fn size_bytes(&self) -> u64 {
@@ -108,6 +113,9 @@ impl StateMachine for Store {
         let mut head = codec::encode(&(self.streams.size() as u64));
         if *self.last_delete != 0 {
             codec::append(&self.last_delete, &mut head);
+        }
+        if !self.recent_deletes.is_empty() {
+            codec::append(&self.recent_deletes, &mut head);
         }
         write_piece(&head, to)?;
         for (name, Stream { retention, records, numbering, is_deleted, .. }) in &self.streams {
@@ -133,7 +141,10 @@ impl StateMachine for Store {
         let mut head = read_piece(from, &mut header)?;
         let count: u64 = codec::take(&mut head).map_err(invalid)?;
         if !head.is_empty() {
-            store.last_delete = codec::decode(head).map_err(invalid)?;
+            store.last_delete = codec::take(&mut head).map_err(invalid)?;
+        }
+        if !head.is_empty() {
+            store.recent_deletes = codec::decode(head).map_err(invalid)?;
         }
         for _ in 0..count {
             let mut piece = read_piece(from, &mut header)?;
@@ -173,7 +184,8 @@ impl StateMachine for Store {
             }
             digest = digest.wrapping_add(stream.digest());
         }
-        if digest == self.digest && self.last_delete.is_intact() {
+        if digest == self.digest && self.last_delete.is_intact() && self.recent_deletes.is_intact()
+        {
             Ok(())
         } else {
             Err("its streams do not match their digest".into())
@@ -276,7 +288,7 @@ impl Store {
                 if at.format >= LogFormat::V5 {
                     self.shorten_tombstone(name);
                     if end > 0 {
-                        self.last_delete.set(at.position.0);
+                        self.note_delete(name, at);
                     }
                 }
                 Ok(Answer::Deleted)
@@ -405,7 +417,9 @@ impl Store {
         let (stream, last_delete) = (self.get(name), *self.last_delete.checked());
         // A floor has an offset of zero, and so has a stream that was made from one, until it is trimmed.
         let untrimmed = stream.filter(|it| it.records.first().offset == 0);
-        if let Some(stream) = untrimmed.filter(|_| seen_delete == Some(last_delete)) {
+        if let Some(stream) =
+            untrimmed.filter(|_| seen_delete.is_some_and(|it| self.has_lost_nothing(name, it)))
+        {
             from = from.max(Some(stream.info().first));
         }
         let end = stream.map_or(0, |it| it.info().end);

@@ -132,3 +132,24 @@ fn a_waiting_follower_passes_over_a_floor_only_if_it_has_missed_nothing() {
         }
     }
 }
+
+#[test]
+fn from_format_7_deletes_of_other_streams_do_not_end_a_waiting_follower() {
+    let missed = Err(Rejection::Trimmed { first: 3 });
+    for (format, deletes, is_own, expected) in [
+        (LogFormat::V6, 1, false, missed),
+        (LogFormat::V7, 1, false, Ok(3)),
+        (LogFormat::V7, 8, false, Ok(3)),
+        (LogFormat::V7, 9, false, missed),
+        (LogFormat::V7, 3, true, missed),
+    ] {
+        let (mut it, all @ [new, ..]) = (Partition::new(), &names::<10>("jobs/"));
+        it.at.format = format;
+        assert_eq!(it.run(new, it.next_poll), Ok(0));
+        for name in all.iter().skip(usize::from(!is_own)).take(deletes) {
+            it.append(name, 3).and(it.run(name, DELETE)).unwrap();
+        }
+        it.run("jobs", Op::Forget).and(it.append(new, 1)).unwrap();
+        assert_eq!(it.run(new, it.next_poll), expected, "{deletes} deletes in format {format}");
+    }
+}

@@ -9,7 +9,8 @@
 
 use std::ops::Bound::{Included, Unbounded};
 
-use gridlog_machine::Moment;
+use gridlog_machine::{LogFormat, Moment};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Store, Stream};
@@ -19,6 +20,26 @@ use crate::records::{Mark, Records};
 
 /// The names in one partition have similar unseeded hashes.
 const SEED: u64 = 1;
+/// A follower can tell that it has missed nothing, unless its partition has had more deletes between two of its polls.
+const REMEMBERED_DELETES: usize = 8;
+
+/// The delete of a stream that had records.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Delete {
+    /// The position of the partition's last delete before this one.
+    previous: u64,
+    name_hash: u32,
+}
+
+impl Delete {
+    pub fn digest(&self) -> u64 {
+        xxh3_64_with_seed(&self.name_hash.to_le_bytes(), self.previous)
+    }
+}
+
+fn short_hash(name: &str) -> u32 {
+    xxh3_64_with_seed(name.as_bytes(), SEED) as u32
+}
 
 /// The key of a volume's floor. An empty `volume` stands for all.
 fn floor_key(volume: &str) -> String {
@@ -32,6 +53,24 @@ fn short_key(name: &str) -> Option<String> {
 }
 
 impl Store {
+    pub(super) fn note_delete(&mut self, name: &str, at: Moment) {
+        if at.format >= LogFormat::V7 {
+            let mut recent = self.recent_deletes.edit();
+            let forgotten = recent.len().saturating_sub(REMEMBERED_DELETES - 1);
+            recent.drain(..forgotten);
+            recent.push(Delete { previous: *self.last_delete, name_hash: short_hash(name) });
+        }
+        self.last_delete.set(at.position.0);
+    }
+
+    /// Whether it is certain that no delete after the one at `seen` has dropped records of this name.
+    pub(super) fn has_lost_nothing(&self, name: &str, seen: u64) -> bool {
+        let recent = self.recent_deletes.checked();
+        let later = recent.iter().position(|it| it.previous == seen).map(|it| &recent[it..]);
+        seen == *self.last_delete.checked()
+            || later.is_some_and(|all| all.iter().all(|it| it.name_hash != short_hash(name)))
+    }
+
     /// What stands for a name that is not itself a key.
     pub(super) fn tombstone_of(&self, name: &str) -> Option<&Stream> {
         let floors =
