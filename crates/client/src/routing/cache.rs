@@ -11,6 +11,7 @@ use gridlog_metadata::api::{DirectoryRoutes, MAX_EXTRA_ROUTE_BYTES, partition_of
 use gridlog_protocol::{PartitionId, Time};
 
 use super::counts::{Counters, Counts};
+use super::lease_hints::LeaseHints;
 use super::table::Table;
 
 /// Room for two volumes whose routing tables are full.
@@ -49,6 +50,7 @@ struct Shared {
     questions_asked: AtomicU32,
     next_recheck: AtomicU64,
     counters: Counters,
+    lease_hints: LeaseHints,
 }
 
 /// Held by an operation while it asks for routes.
@@ -68,6 +70,7 @@ impl RouteCache {
             questions_asked: AtomicU32::new(0),
             next_recheck: AtomicU64::new(0),
             counters: Counters::default(),
+            lease_hints: LeaseHints::default(),
         }))
     }
 
@@ -78,6 +81,10 @@ impl RouteCache {
 
     pub fn size_bytes(&self) -> usize {
         self.table().size_bytes()
+    }
+
+    pub(super) fn lease_hints(&self) -> &LeaseHints {
+        &self.0.lease_hints
     }
 
     /// False if no volume whose home is `partition` is known to be split.

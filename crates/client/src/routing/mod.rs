@@ -15,6 +15,7 @@ mod counts;
 mod destination;
 mod hints;
 mod import;
+mod lease_hints;
 mod operation;
 mod page;
 mod router;

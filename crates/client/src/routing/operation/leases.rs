@@ -2,7 +2,8 @@
 //!
 //! It asks the volume's holders for the file, as of one position, so that no rename or transfer can
 //! hide it. The home partition's part says who the holders were there, and to which volumes leases have
-//! left. Those are searched in the same way. The write is then sent to the new path.
+//! left. Those are searched in the same way. The write is then sent to the new path. If a home has forgotten
+//! some of its departures, every volume is searched last. The cache keeps [hints](LeaseHint) for the next write.
 //!
 //! Only `lease_lost` needs every answer. So a search that meets a dead shard gives way to the others.
 
@@ -17,7 +18,12 @@ use gridlog_protocol::{Participants, Position, codec};
 
 use super::tasks::Task;
 use super::{Operation, op_of};
+use crate::routing::RouteCache;
+use crate::routing::lease_hints::{LeaseHint, Sought};
 use crate::{Call, decode_parts};
+
+/// A hint names no more volumes than this, since it is written again after each search.
+const MOST_HINTED_VOLUMES: usize = 256;
 
 /// The only volumes that a caller may use, unless it may use all.
 pub type Granted = Option<Arc<BTreeSet<String>>>;
@@ -29,6 +35,20 @@ pub(super) struct LeaseSearch {
     /// so only a later one calls for another.
     arrivals: BTreeMap<String, Position>,
     found_at: Option<String>,
+    /// What the caller asked for, and the volume of its path.
+    origin: Option<(Sought, String)>,
+    breadth: Breadth,
+}
+
+/// Which volumes a search must visit before it may give up.
+#[derive(Debug, Default, PartialEq, Eq)]
+enum Breadth {
+    /// Those that departures lead to.
+    #[default]
+    Departures,
+    /// All, once those have been.
+    AllLater,
+    All,
 }
 
 impl Operation {
@@ -43,9 +63,29 @@ impl Operation {
         self.lease_search.found_at.clone()
     }
 
-    pub(super) fn on_moved(&mut self) {
-        self.lease_search.arrivals.clear();
-        self.search(volume_of(op_of(&self.command).path()).into());
+    pub(super) fn on_moved(&mut self, cache: &RouteCache) {
+        let op = op_of(&self.command);
+        let (volume, search) = (volume_of(op.path()).to_owned(), &mut self.lease_search);
+        (search.arrivals, search.breadth) = Default::default();
+        if let Some((_, first)) = &search.origin {
+            let first = Some(first.clone()).filter(|it| *it != volume);
+            return [volume].into_iter().chain(first).for_each(|it| self.search(it));
+        }
+        let sought = Sought::new(op.held_lease().map_or(0, |it| it.token), op.path());
+        search.origin = Some((sought, volume.clone()));
+        let granted = search.granted.clone();
+        let is_granted = |volume: &str| granted.as_ref().is_none_or(|it| it.contains(volume));
+        match cache.lease_hints().get(sought) {
+            Some(LeaseHint::Found(path)) if is_granted(volume_of(&path)) => {
+                return self.aim_at(Some(&path));
+            }
+            Some(LeaseHint::Unsearched(volumes)) => {
+                let others = volumes.into_iter().filter(|it| is_granted(it) && *it != volume);
+                others.for_each(|it| self.search(it));
+            }
+            _ => {}
+        }
+        self.search(volume);
     }
 
     fn search(&mut self, volume: String) {
@@ -79,12 +119,19 @@ impl Operation {
         Call::ReadMany { partitions, query: &self.request }
     }
 
-    pub(super) fn on_lease_parts(&mut self, volume: String, asked: &Participants, parts: &[u8]) {
+    pub(super) fn on_lease_parts(
+        &mut self,
+        cache: &RouteCache,
+        volume: String,
+        asked: &Participants,
+        parts: &[u8],
+    ) {
         let (mut needed, mut elsewhere) = (Participants::from([asked[0]]), Vec::new());
         for part in decode_parts(parts).into_iter().flatten() {
             match decode_reply(part) {
                 Ok(Reply::Ok(Answer::Located { path: Some(path), .. })) => {
                     self.tasks.clear();
+                    self.leave_hint(cache, Some(LeaseHint::Found(path.clone())));
                     return self.aim_at(Some(&path));
                 }
                 Ok(Reply::Ok(Answer::Located { holders, departures, .. })) => {
@@ -94,6 +141,11 @@ impl Operation {
                 _ => {}
             }
         }
+        let forgotten = Departure::forgotten(&volume);
+        if elsewhere.contains(&forgotten) && self.lease_search.breadth == Breadth::Departures {
+            self.lease_search.breadth = Breadth::AllLater;
+        }
+        elsewhere.retain(|it| *it != forgotten);
         if needed.iter().any(|holder| !asked.contains(holder)) {
             self.tasks.push_front(Task::FindLease { volume, asked: needed, is_tentative: true });
         }
@@ -103,8 +155,45 @@ impl Operation {
                 self.search(volume);
             }
         }
+        self.go_on_searching(cache);
+    }
+
+    /// Takes one page of the list of all volumes.
+    pub(super) fn on_volumes(&mut self, cache: &RouteCache, volumes: Vec<String>, has_more: bool) {
+        let after = volumes.last().cloned().filter(|_| has_more);
+        self.search_the_rest(volumes);
+        self.tasks.extend(after.map(|after| Task::ListVolumes { after: Some(after) }));
+        self.go_on_searching(cache);
+    }
+
+    fn search_the_rest(&mut self, mut volumes: Vec<String>) {
+        volumes.retain(|it| !self.lease_search.arrivals.contains_key(it));
+        volumes.into_iter().for_each(|it| self.search(it));
+    }
+
+    fn go_on_searching(&mut self, cache: &RouteCache) {
+        if self.tasks.is_empty() && self.lease_search.breadth == Breadth::AllLater {
+            self.lease_search.breadth = Breadth::All;
+            match self.lease_search.granted.clone() {
+                Some(granted) => self.search_the_rest(granted.iter().cloned().collect()),
+                None => self.tasks.push_back(Task::ListVolumes { after: None }),
+            }
+        }
         if self.tasks.is_empty() {
-            self.aim_at(None);
+            self.leave_hint(cache, None);
+            return self.aim_at(None);
+        }
+        let left = self.tasks.iter().filter_map(|task| match task {
+            Task::FindLease { volume, .. } => Some(volume.clone()),
+            _ => None,
+        });
+        let left = Vec::from_iter(left.take(MOST_HINTED_VOLUMES));
+        self.leave_hint(cache, (!left.is_empty()).then_some(LeaseHint::Unsearched(left)));
+    }
+
+    fn leave_hint(&self, cache: &RouteCache, hint: Option<LeaseHint>) {
+        if let Some((sought, _)) = self.lease_search.origin {
+            cache.lease_hints().set(sought, hint);
         }
     }
 

@@ -220,7 +220,13 @@ impl Operation {
 
     pub fn on_outcome(&mut self, cache: &RouteCache, outcome: Result<Vec<u8>, Failure>) {
         self.permit = None;
-        if let Progress::Usage(asked) = &self.progress {
+        if outcome == Err(Failure::Denied) && self.is_count() {
+            self.note_setback();
+            return self.on_count_refused();
+        }
+        if let Progress::Usage(asked) = &self.progress
+            && outcome != Err(Failure::Denied)
+        {
             return self.on_usage(cache, &asked.clone(), outcome.as_deref().ok());
         }
         let is_search = matches!(self.tasks.front(), Some(Task::FindLease { .. }));

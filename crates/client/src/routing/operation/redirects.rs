@@ -40,7 +40,7 @@ impl Operation {
             // Only clients of release 0.3 send stand-ins.
             Redirect::NeedsTrueCommand => self.finish(Err(Failure::Invalid)),
             Redirect::NeedsLockAt { depth } => self.lock_at(depth),
-            Redirect::Moved => self.on_moved(),
+            Redirect::Moved => self.on_moved(cache),
             Redirect::Paused => self.needs.transaction = true,
             Redirect::SpansRanges => self.on_spans_ranges(cache),
             Redirect::Busy => {

@@ -54,6 +54,10 @@ pub enum Task {
         asked: Participants,
         is_tentative: bool,
     },
+    /// Asks for a page of the volumes, in each of which a lease is then sought.
+    ListVolumes {
+        after: Option<String>,
+    },
     /// Finds, in the routes that were just fetched, the directories that must be split.
     PlanSplits,
     Split {
@@ -92,6 +96,7 @@ impl Task {
                 | Task::AskHolders(_)
                 | Task::AskTrashHolders { .. }
                 | Task::FindLease { .. }
+                | Task::ListVolumes { .. }
                 | Task::Split { .. }
                 | Task::AskEscrow { .. }
         )
@@ -195,6 +200,9 @@ impl Operation {
                 let extra_bytes = cache.extra_bytes_to_ask(partition_of(path));
                 (Op::Routes { path, after: after.as_deref(), extra_bytes }, None)
             }
+            Task::ListVolumes { after } => {
+                (Op::List { path: "/", after: after.as_deref(), limit: None }, None)
+            }
             Task::FindLease { volume, asked, .. } => {
                 return self.ask_for_lease(&format!("/{volume}"), asked.clone());
             }
@@ -220,7 +228,10 @@ impl Operation {
         match (task, decode_reply(result)) {
             (Task::AskRoutes { path, .. }, Ok(reply)) => self.on_routes(cache, &path, reply),
             (Task::FindLease { volume, asked, .. }, _) => {
-                self.on_lease_parts(volume, &asked, result)
+                self.on_lease_parts(cache, volume, &asked, result)
+            }
+            (Task::ListVolumes { .. }, Ok(Reply::Ok(Answer::Page { entries, more }))) => {
+                self.on_volumes(cache, entries.into_iter().map(|it| it.name).collect(), more);
             }
             (Task::AskHolders(path), Ok(Reply::Ok(Answer::Holders(all)))) => {
                 match op_of(&self.command) {

@@ -4,8 +4,8 @@
 //! home partition counts, which takes three trips. But all who wait share one count, so that is the
 //! cheaper way where there are many holders. It is also the way on if anything goes wrong with the read.
 //!
-//! A count needs the log, and a read does not. So a count that is refused gives way to a read of all the holders,
-//! however many they are.
+//! A count needs the log and a key that may write, and a read needs neither. So a count that is refused gives way
+//! to a read of all the holders, however many they are.
 
 use gridlog_metadata::api::{Answer, Op, Quota, Reply, decode_reply, partition_of};
 use gridlog_protocol::{Participants, PartitionId};
@@ -31,9 +31,12 @@ impl Operation {
 
     /// Whether the attempt is a count that has a read to fall back on.
     pub(super) fn is_first_count(&self) -> bool {
+        self.is_count() && !self.was_count_refused
+    }
+
+    pub(super) fn is_count(&self) -> bool {
         self.needs.homes
             && self.tasks.is_empty()
-            && !self.was_count_refused
             && matches!(self.progress, Progress::None | Progress::Count)
             && matches!(op_of(&self.command), Op::QuotaGet { .. })
     }
