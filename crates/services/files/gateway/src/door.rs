@@ -24,7 +24,7 @@ const HURRIED_HANDSHAKE: Duration = Duration::from_millis(250);
 const AFTER_ACCEPT_FAILS: Duration = Duration::from_millis(50);
 /// h2 reads for as long as there are bytes, and only then can its frames be taken. Its budget for small
 /// frames is half of the connection's window at 256 bytes each, which these many bytes cannot use up.
-const BYTES_BETWEEN_YIELDS: usize = 64 << 10;
+pub const BYTES_BETWEEN_YIELDS: usize = 64 << 10;
 
 pub struct Door {
     pub tls: Option<Tls>,

@@ -23,11 +23,11 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::codegen::Service;
 
 use crate::callers::CALLS_ON_A_CONNECTION;
-use crate::door::Connection;
+use crate::door::{BYTES_BETWEEN_YIELDS, Connection};
 use crate::inbox;
 
 /// The unread requests that one connection may have.
@@ -35,7 +35,10 @@ const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// The Go client has four shared streams. They leave room for a health check, even if none is being read.
 const STREAM_WINDOW_BYTES: u32 = CONNECTION_WINDOW_BYTES / 5;
 const HEADER_BYTES: u32 = 16 << 10;
-/// A caller that has vanished gives up its connection after twice this.
+/// h2 closes a connection on which more calls have been cancelled before they were accepted. All are accepted
+/// between two reads of the socket, and a call's headers and its reset take at least 22 bytes.
+const CANCELLED_UNACCEPTED_CALLS: usize = 2 * BYTES_BETWEEN_YIELDS / 22;
+/// A caller that has vanished gives up its connection after twice this, or after this if it has yet to begin HTTP/2.
 const KEEPALIVE: Duration = Duration::from_secs(20);
 /// A gateway that stops waits this long for a silent caller to close its end.
 const LINGER: Duration = Duration::from_secs(1);
@@ -86,11 +89,13 @@ async fn serve_calls(
         .initial_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_header_list_size(HEADER_BYTES)
+        .max_pending_accept_reset_streams(CANCELLED_UNACCEPTED_CALLS)
         .handshake(connection);
     let mut stop = pin!(async { drop(is_stopping.wait_for(|&it| it).await) });
     let mut connection = tokio::select! {
         connection = handshake => connection?,
         () = &mut stop => return Ok(()),
+        () = sleep(KEEPALIVE) => return Ok(()),
     };
     let mut silence = pin!(until_silent(connection.ping_pong().expect("it is new"), heard_at));
     let (mut receiving, mut has_stopped) = (FuturesUnordered::new(), false);

@@ -30,7 +30,7 @@ use crate::refusal::status;
 
 /// A call's task, its headers, its two message buffers, and a small response.
 const CALL_BYTES: usize = 48 << 10;
-/// No write has a larger response. So `overloaded` never replaces the answer to one that happened.
+/// No write has a larger response, unless it [can do without](may_answer_with_nothing).
 pub const SMALL_RESPONSE_BYTES: usize = 4 << 10;
 /// A call on a shared stream has no task, headers or buffers of its own.
 const SHARED_CALL_BYTES: usize = (4 << 10) + SMALL_RESPONSE_BYTES;
@@ -40,6 +40,9 @@ pub const COPIES: usize = 4;
 const COPIES_OF_XATTRS: usize = 32;
 /// An import's entries, and a transaction's steps, may be two bytes each, and decode to about two hundred.
 const COPIES_OF_AN_IMPORT: usize = 112;
+
+/// As gRPC frames it: no compression, and a length of zero.
+const EMPTY_MESSAGE: &[u8] = &[0; 5];
 
 /// What one call has reserved. It lasts until the last of the response has been written.
 struct Call {
@@ -55,15 +58,23 @@ pub async fn charge_call(request: Request, next: Next) -> Response {
         Ok(reserved) => Arc::new(Call { budget, reserved: Mutex::new(reserved) }),
         Err(failure) => return status(failure).into_http(),
     };
-    let copies = match request.uri().path() {
+    let method = match request.uri().path() {
         // A shared stream lasts for many calls, so it reserves and frees for each of them itself.
         "/gridlog.v1.Calls/Share" => return next.run(request).await,
-        path => copies_of_request(path.rsplit('/').next().unwrap_or_default()),
+        path => path.rsplit('/').next().unwrap_or_default(),
     };
+    let (copies, is_optional) = (copies_of_request(method), may_answer_with_nothing(method));
     let request = request.map(|body| Body::new(RequestBody { body, call: call.clone(), copies }));
-    let handler =
-        async { next.run(request).await.map(|body| Body::new(ResponseBody { body, call })) };
+    let handler = async move {
+        next.run(request).await.map(|body| Body::new(ResponseBody { body, call, is_optional }))
+    };
     Uncancellable(Some(Box::pin(handler))).await
+}
+
+/// Whether the empty message takes the place of a large response that cannot be paid for. `overloaded`
+/// would say that the write has not happened. A renewal's response has only a path, which is a hint.
+pub fn may_answer_with_nothing(method: &str) -> bool {
+    method == "LeaseRenew"
 }
 
 fn copies_of_request(method: &str) -> usize {
@@ -133,6 +144,8 @@ impl http_body::Body for RequestBody {
 struct ResponseBody {
     body: Body,
     call: Arc<Call>,
+    /// See [`may_answer_with_nothing`]. Such a response is one frame.
+    is_optional: bool,
 }
 
 /// Response bytes that keep their reservations for as long as HTTP/2 keeps them.
@@ -156,6 +169,7 @@ impl ResponseBody {
             Ok(_reserved) => {
                 Frame::data(Bytes::from_owner(Unsent { data, _call: self.call.clone(), _reserved }))
             }
+            Err(_) if self.is_optional => Frame::data(Bytes::from_static(EMPTY_MESSAGE)),
             Err(failure) => {
                 self.body = Body::empty();
                 let mut trailers = HeaderMap::new();

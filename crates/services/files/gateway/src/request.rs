@@ -39,6 +39,10 @@ impl<T> Request<T> {
         &self.message
     }
 
+    pub fn get_mut(&mut self) -> &mut T {
+        &mut self.message
+    }
+
     pub fn unchecked_log(&self) -> Option<&UncheckedLog> {
         self.origin.log.as_ref()
     }

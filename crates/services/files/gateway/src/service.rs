@@ -92,7 +92,9 @@ impl Service {
         answer!(request, Answer::Changed { version } => pb::SetAttrResponse { version })
     }
 
-    async fn delete(&self, request: Request<pb::DeleteRequest>) -> Reply<pb::DeleteResponse> {
+    async fn delete(&self, mut request: Request<pb::DeleteRequest>) -> Reply<pb::DeleteResponse> {
+        let format = caller(&request).client().format();
+        request.get_mut().fit(format);
         answer!(request, Answer::Done => pb::DeleteResponse {})
     }
 
@@ -106,7 +108,13 @@ impl Service {
         Ok(Response::new(pb::RenameResponse { version }))
     }
 
-    async fn txn(&self, request: Request<pb::TxnRequest>) -> Reply<pb::TxnResponse> {
+    async fn txn(&self, mut request: Request<pb::TxnRequest>) -> Reply<pb::TxnResponse> {
+        let format = caller(&request).client().format();
+        for step in &mut request.get_mut().ops {
+            if let Some(pb::txn_op::Op::Delete(delete)) = &mut step.op {
+                delete.fit(format);
+            }
+        }
         let txn = Txn::try_from(request.get_ref()).map_err(invalid)?;
         answer!(request, request.get_ref().identity, txn.op(), Answer::Txn(it) => txn_response(&txn, it))
     }
@@ -166,6 +174,7 @@ impl Service {
         let op = Op::CollectForget { path, receipt: parse_receipt(receipt)? };
         let forgotten = match execute(&request, identity, op, None).await? {
             Answer::Forgotten(is_forgotten) => Some(is_forgotten),
+            // The repeat of a write that format 5 ran.
             Answer::Done => None,
             _ => return Err(status(Error::Unreadable)),
         };
@@ -283,13 +292,7 @@ async fn write<T: Write>(
 
 /// A field whose zero destroys something has no default.
 fn required<T>(name: &str, field: Option<T>) -> Result<T, Status> {
-    field.ok_or_else(|| {
-        let why = format!(
-            "`{name}` must be given, and nothing was done; \
-             a client of release 0.2.0 leaves out a 0 or a false, so upgrade it to send one"
-        );
-        invalid(why)
-    })
+    field.ok_or_else(|| invalid(format!("`{name}` must be given, and nothing was done")))
 }
 
 fn parse_receipt(text: &str) -> Result<Receipt, Status> {

@@ -19,7 +19,7 @@ use tonic::{Code, Request, Response, Status, Streaming};
 use crate::budget::Reservation;
 use crate::callers::Caller;
 use crate::cluster_id::Served;
-use crate::memory::{COPIES, SMALL_RESPONSE_BYTES, bytes_of_shared_call};
+use crate::memory::{COPIES, SMALL_RESPONSE_BYTES, bytes_of_shared_call, may_answer_with_nothing};
 use crate::refusal::{ERROR_TRAILER, named, status};
 use crate::request::{Handling, Origin};
 use crate::{pb, service, streams};
@@ -112,6 +112,8 @@ struct Finished {
     id: u64,
     result: Result<Vec<u8>, Status>,
     reserved_bytes: usize,
+    /// See [`may_answer_with_nothing`].
+    is_optional: bool,
 }
 
 impl<'a> SharedStream<'a> {
@@ -152,11 +154,11 @@ impl<'a> SharedStream<'a> {
             Ok(Arc::new(Origin { caller: caller.clone(), log }))
         });
         calls.into_iter().map(move |message| {
-            let id = message.id;
+            let (id, is_optional) = (message.id, may_answer_with_nothing(&message.method));
             let reserved_bytes = if admission.is_ok() { bytes_of_shared_call(&message) } else { 0 };
             let call = admission.clone().and_then(|origin| handlers.serve(message, origin));
             let call = call.unwrap_or_else(|refusal| future::err(refusal).boxed());
-            call.map(move |result| Finished { id, result, reserved_bytes })
+            call.map(move |result| Finished { id, result, reserved_bytes, is_optional })
         })
     }
 
@@ -166,7 +168,7 @@ impl<'a> SharedStream<'a> {
             let (mut outcomes, mut bytes, mut reserved_bytes) = (Vec::new(), 0, 0);
             while let Some(mut call) = finished.next_if(|_| bytes < FULL_RESPONSES_BYTES) {
                 if let Err(failure) = self.charge_response(&mut call) {
-                    call.result = Err(status(failure));
+                    call.result = call.is_optional.then(Vec::new).ok_or_else(|| status(failure));
                 }
                 let outcome = outcome(call.id, call.result);
                 bytes += outcome.encoded_len();
@@ -181,7 +183,6 @@ impl<'a> SharedStream<'a> {
         }
     }
 
-    /// Only a read has a large response, so a refusal never hides a write that has happened.
     fn charge_response(&mut self, call: &mut Finished) -> Result<(), Failure> {
         let bytes = call.result.as_ref().map_or(0, Vec::len);
         if bytes <= SMALL_RESPONSE_BYTES {

@@ -4,6 +4,7 @@ use gridlog_metadata::api::{
     EndedLeases, Error, Fields, Guard, Kind, LeaseAction, LeaseTokens, Op, StepAnswer, StepError,
     Txn, TxnOutcome, Xattrs,
 };
+use gridlog_protocol::LogFormat;
 
 use crate::convert::xattrs;
 use crate::pb;
@@ -13,6 +14,7 @@ use crate::pb;
 pub struct Encoded {
     xattrs: Xattrs,
     lease_tokens: LeaseTokens,
+    expected_tokens: LeaseTokens,
 }
 
 impl From<Xattrs> for Encoded {
@@ -99,21 +101,34 @@ impl Write for pb::SetAttrRequest {
     }
 }
 
+impl pb::DeleteRequest {
+    /// Format 6 cannot expect a lease, and only ends it. This can go with that format.
+    pub(crate) fn fit(&mut self, format: Option<LogFormat>) {
+        if format < Some(LogFormat::V7) {
+            self.lease_tokens.append(&mut self.expected_tokens);
+        }
+    }
+}
+
 impl Write for pb::DeleteRequest {
     fn encoded(&self) -> Encoded {
-        Encoded { lease_tokens: self.lease_tokens.iter().copied().collect(), ..Encoded::default() }
+        let [lease_tokens, expected_tokens] =
+            [&self.lease_tokens, &self.expected_tokens].map(|it| it.iter().copied().collect());
+        Encoded { lease_tokens, expected_tokens, ..Encoded::default() }
     }
 
     fn op<'a>(&'a self, encoded: &'a Encoded) -> Translated<'a> {
         let (path, guard) = (&self.path, guard!(self));
         let leases =
-            if self.break_leases { EndedLeases::All } else { encoded.lease_tokens.ended() };
+            encoded.expected_tokens.expected((!self.break_leases).then_some(&encoded.lease_tokens));
         match (self.recursive, self.permanent) {
             (true, is_permanent) => {
                 Ok(Op::RemoveAll { path, guard, is_permanent }.ending_leases(leases))
             }
             (false, false) if leases == EndedLeases::NONE => Ok(Op::Remove { path, guard }),
-            (false, _) => Err("`permanent`, `lease_tokens` and `break_leases` go with `recursive`"),
+            (false, _) => Err(
+                "`permanent`, `lease_tokens` and `break_leases` go with `recursive`, as does `expected_tokens`",
+            ),
         }
     }
 }
