@@ -11,8 +11,8 @@ import (
 	"gridlog/pb"
 )
 
-// A recursive delete that a lease has stopped goes again if it lacked one of its client's tokens. One
-// that is being granted may arrive only after the first repeat.
+// A recursive delete that a lease has stopped goes again if it lacked one of its client's tokens, or
+// expected a lease that had gone. One that is being granted may arrive only after the first repeat.
 const mostRepeats = 3
 
 // leased holds a client's leases, from before each is asked for, and tells them of the client's own
@@ -97,11 +97,14 @@ func (c *Client) changing(ctx context.Context, it *change, send func() error) er
 	}
 	var err error
 	for repeats := 0; repeats == 0 || repeats <= mostRepeats && c.leased.beginAgain(it, err); repeats++ {
+		it.expectsLeases = repeats < mostRepeats
 		c.leased.begin(it)
 		err = send()
 		c.leased.end(it, err)
 		if errors.Is(err, ErrLeaseHeld) && len(it.removedTrees) > 0 && !knowsAll {
 			knowsAll = true
+			c.locate(ctx, isWanted)
+		} else if it.hasMissedLease(err) {
 			c.locate(ctx, isWanted)
 		}
 	}
@@ -147,9 +150,17 @@ func (c *Client) locate(ctx context.Context, isWanted func(leasedFile) bool) {
 
 // beginAgain prepares another write, if one of these leases may have been in the way of the last.
 func (all *leased) beginAgain(c *change, err error) bool {
-	if !errors.Is(err, ErrLeaseHeld) {
+	if !c.hasMissedLease(err) && !(errors.Is(err, ErrLeaseHeld) && all.lacksToken(c)) {
 		return false
 	}
+	c.removing, c.unlocated, c.moving = nil, nil, nil
+	for _, q := range c.removedTrees {
+		q.LeaseTokens, q.ExpectedTokens = nil, nil
+	}
+	return true
+}
+
+func (all *leased) lacksToken(c *change) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for l := range all.leases {
@@ -157,14 +168,16 @@ func (all *leased) beginAgain(c *change, err error) bool {
 			return l.file.mayBeBelow(q) && !slices.Contains(q.LeaseTokens, l.Token)
 		}
 		if slices.ContainsFunc(c.removedTrees, lacksIt) {
-			c.removing, c.unlocated, c.moving = nil, nil, nil
-			for _, q := range c.removedTrees {
-				q.LeaseTokens = nil
-			}
 			return true
 		}
 	}
 	return false
+}
+
+// hasMissedLease reports whether err may mean that a lease which the write expected had gone.
+func (c *change) hasMissedLease(err error) bool {
+	expectsAny := func(q *pb.DeleteRequest) bool { return len(q.ExpectedTokens) > 0 }
+	return errors.Is(err, ErrLeaseLost) && slices.ContainsFunc(c.removedTrees, expectsAny)
 }
 
 func (all *leased) begin(c *change) {
@@ -230,6 +243,8 @@ type change struct {
 	removedTokens []uint64
 	removedTrees  []*pb.DeleteRequest
 	moves         []move
+	// expectsLeases is set if its deletes must find the located leases alive. Only that shows what has ended them.
+	expectsLeases bool
 
 	removing []*Lease
 	// unlocated are those of removing that may be anywhere, so that their end says nothing of this write.
@@ -278,7 +293,7 @@ func (c *change) consider(l *Lease) {
 	if slices.Contains(c.removedTokens, l.Token) || slices.ContainsFunc(c.removedTrees, f.mayBeBelow) {
 		f.removals++
 		c.removing = append(c.removing, l)
-		if f.mayBeAnywhere() {
+		if f.mayBeAnywhere() || !c.expectsLeases {
 			c.unlocated = append(c.unlocated, l)
 		}
 	}
@@ -298,6 +313,9 @@ func (c *change) addLeaseTokens() {
 		for _, l := range c.removing {
 			if l.Token != 0 && l.file.mayBeBelow(q) {
 				q.LeaseTokens = append(q.LeaseTokens, l.Token)
+				if c.expectsLeases && !l.file.mayBeAnywhere() && l.held.Err() == nil {
+					q.ExpectedTokens = append(q.ExpectedTokens, l.Token)
+				}
 			}
 		}
 	}

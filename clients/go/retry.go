@@ -16,9 +16,10 @@ import (
 
 const (
 	// An attempt gets this long at first, and twice as long after each that used it up.
-	firstPatience = time.Second
-	shortestPause = 10 * time.Millisecond
-	longestPause  = time.Second
+	firstPatience   = time.Second
+	longestPatience = time.Minute
+	shortestPause   = 10 * time.Millisecond
+	longestPause    = time.Second
 )
 
 var errNoGateway = errors.New("no gateway of this cluster could serve")
@@ -88,9 +89,12 @@ func retry[Q, A any](ctx context.Context, c *Client, method rpc[Q, A], request Q
 				go c.passOverSilent(turn)
 			}
 			if time.Since(began) > patience/2 {
-				patience = min(2*patience, time.Minute)
+				patience = min(2*patience, longestPatience)
 				if read, isRead := any(request).(*pb.ReadRequest); isRead {
-					read.MaxBytes = max(read.MaxBytes/8, smallestPageBytes)
+					// A page always has its first record, so only time can get a large one over a thin link.
+					if read.MaxBytes = max(read.MaxBytes/8, smallestPageBytes); read.MaxBytes == smallestPageBytes {
+						patience = longestPatience
+					}
 				}
 			}
 			if sleep(ctx, min(pause/2+rand.N(pause/2), time.Until(p.deadline))) && time.Now().Before(p.deadline) {

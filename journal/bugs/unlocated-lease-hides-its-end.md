@@ -17,3 +17,15 @@ In a trial of the Python change, hidden ends fell from 24 of 36 to 0 of 36. The 
 
 **Cost.** A client that really deletes its own file, without knowing where it was, is told that the lease ended.
 One end stays hidden: another client moves the file and breaks the lease just after the renewal that precedes the delete. The holder was then already deleting the file's directory, with `held` false.
+
+## The last hidden end
+
+An independent test showed that end in 10 rounds of 10, with a round trip of 200 ms.
+
+A delete whose answer names the leases that it ended would need a new answer for `txn` steps too, and `break_leases` sends no tokens to name. So the delete has a guard instead.
+From format 7, it may **expect** leases, and gives `lease_lost` unless they all live below its path. The Go and Python clients expect each lease whose path they know. If one has gone, they renew, which reports the loss, and delete again.
+The fourth attempt expects none, and then every end counts as a loss.
+
+**Tests.** The fault case of this name, in both languages and with `break_leases`, and `a_recursive_delete_needs_the_leases_that_it_expects_to_live_below_it`.
+
+**Cost.** A delete that breaks leases now reads those below it, if its client holds one. The gap stays until `upgrade finish`.

@@ -1397,9 +1397,12 @@ type DeleteRequest struct {
 	// lives there gives `lease_held`.
 	LeaseTokens []uint64 `protobuf:"varint,8,rep,packed,name=lease_tokens,json=leaseTokens,proto3" json:"lease_tokens,omitempty"`
 	// With `recursive`: end every lease below it, whoever holds it.
-	BreakLeases   bool `protobuf:"varint,9,opt,name=break_leases,json=breakLeases,proto3" json:"break_leases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BreakLeases bool `protobuf:"varint,9,opt,name=break_leases,json=breakLeases,proto3" json:"break_leases,omitempty"`
+	// With `recursive`: the tokens of leases that end too, and must all live below it, or the delete gives
+	// `lease_lost`. Before `gridlog upgrade finish` to log format 7, nothing checks that they live.
+	ExpectedTokens []uint64 `protobuf:"varint,10,rep,packed,name=expected_tokens,json=expectedTokens,proto3" json:"expected_tokens,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
@@ -1493,6 +1496,13 @@ func (x *DeleteRequest) GetBreakLeases() bool {
 		return x.BreakLeases
 	}
 	return false
+}
+
+func (x *DeleteRequest) GetExpectedTokens() []uint64 {
+	if x != nil {
+		return x.ExpectedTokens
+	}
+	return nil
 }
 
 type DeleteResponse struct {
@@ -3030,7 +3040,6 @@ func (x *CollectForgetRequest) GetReceipt() string {
 type CollectForgetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if a part of the page had gone. Nothing is then forgotten, and the rest is listed again.
-	// It is not set until the cluster has log format 6.
 	Forgotten     *bool `protobuf:"varint,1,opt,name=forgotten,proto3,oneof" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3923,7 +3932,7 @@ func (x *LeaseRenewRequest) GetId() uint64 {
 type LeaseRenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the file was found, if it had to be searched for. Follow it from there next time.
-	// A repeat of the request may leave it empty.
+	// A repeat of the request may leave it empty, and so may a gateway that is short of memory.
 	Path          string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4845,7 +4854,7 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\x05_dataB\x05\n" +
 	"\x03_id\"+\n" +
 	"\x0fSetAttrResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xd3\x02\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xfc\x02\n" +
 	"\rDeleteRequest\x120\n" +
 	"\bidentity\x18\x01 \x01(\v2\x14.gridlog.v1.IdentityR\bidentity\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\"\n" +
@@ -4856,7 +4865,9 @@ const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\trecursive\x18\x06 \x01(\bR\trecursive\x12\x1c\n" +
 	"\tpermanent\x18\a \x01(\bR\tpermanent\x12!\n" +
 	"\flease_tokens\x18\b \x03(\x04R\vleaseTokens\x12!\n" +
-	"\fbreak_leases\x18\t \x01(\bR\vbreakLeasesB\r\n" +
+	"\fbreak_leases\x18\t \x01(\bR\vbreakLeases\x12'\n" +
+	"\x0fexpected_tokens\x18\n" +
+	" \x03(\x04R\x0eexpectedTokensB\r\n" +
 	"\v_if_versionB\b\n" +
 	"\x06_tokenB\b\n" +
 	"\x06_if_id\"\x10\n" +

@@ -22,7 +22,8 @@ from ._gateways import (
     Cluster,
     Gateway,
 )
-from ._stream_reads import ease
+from ._readers import READERS
+from ._stream_reads import LARGE_RECORD_PATIENCE, SMALLEST_PAGE_BYTES, ease
 from ._tls import Tls
 from ._waiting import BLOCKING, Waiting, finish
 from .v1.streams_pb2 import ReadRequest
@@ -62,13 +63,13 @@ class Gateways:
 
     def _pass_over_silent(self, silent: Gateway, following: Gateway) -> None:
         """A silent gateway's neighbours in the list may be silent too."""
-        with contextlib.suppress(*CANNOT_PROBE):
+        with contextlib.suppress(*CANNOT_PROBE), READERS.calling():
             if (serving := self._next_serving(silent)) and following is self.current():
                 self._current = self._all.index(serving)
 
     def can_replace_silent(self, gateway: Gateway) -> bool:
         """Whether this gateway is silent, while another serves."""
-        with contextlib.suppress(*CANNOT_PROBE):
+        with contextlib.suppress(*CANNOT_PROBE), READERS.calling():
             if len(self._all) > 1 and gateway.probe().code() == grpc.StatusCode.DEADLINE_EXCEEDED:
                 return self._next_serving(gateway) is not None
         return False
@@ -145,6 +146,8 @@ class Gateways:
                 patience *= 2
             if isinstance(request, ReadRequest):
                 ease(request, was_slow)
+                if was_slow and request.max_bytes == SMALLEST_PAGE_BYTES:
+                    patience = max(patience, LARGE_RECORD_PATIENCE)
             await waiting.sleep(max(0, min(random.uniform(pause / 2, pause), deadline - now)))
             if time.monotonic() >= deadline:
                 break

@@ -1,6 +1,5 @@
 """One gateway: its connections, its health, and single attempts at it."""
 
-import contextlib
 import itertools
 import math
 import re
@@ -229,7 +228,8 @@ class Gateway:
         timeout = self._check_timeout
         limit = time.monotonic() + timeout
         try:
-            link, self._check_timeout = self._run_check(min(deadline, limit)), FIRST_PATIENCE
+            with READERS.calling():
+                link, self._check_timeout = self._run_check(min(deadline, limit)), FIRST_PATIENCE
         except PASSING:
             if time.monotonic() >= limit:
                 self._check_timeout = min(2 * timeout, LONGEST_CHECK)
@@ -299,7 +299,8 @@ class Gateway:
         """Returns the stream and its link. A gateway of another cluster refuses the call."""
         link = self._watch_link(self.check(time.monotonic() + FIRST_PATIENCE))
         headers = self._cluster.headers()
-        return getattr(link.stub, method)(request, timeout=timeout, metadata=headers), link
+        with READERS.calling():
+            return getattr(link.stub, method)(request, timeout=timeout, metadata=headers), link
 
     def _ask(self, link: Link, method: str, request, timeout: float):
         """Returns the answer, or a stream's first message, and the call."""
@@ -335,7 +336,7 @@ class Gateway:
 
     def attempt(self, method: str, request, deadline: float):
         """One call, or a stream's first message. What it raises speaks for this attempt alone."""
-        with READERS.following() if method == "Read" else contextlib.nullcontext():
+        with READERS.calling():
             return self._attempt(method, request, deadline)
 
     def _attempt(self, method: str, request: Any, deadline: float) -> Any:
@@ -376,7 +377,7 @@ class Gateway:
     def stream_on(self, link: Link) -> SharedStream:
         if link.shared and (stream := link.shared[0]).obsolete_at == math.inf:
             return stream
-        with link.opening:
+        with READERS.calling(), link.opening:
             if not link.shared or link.shared[0].obsolete_at <= time.monotonic():
                 try:
                     link.shared[:] = [SharedStream(link.channel, self._cluster)]

@@ -1,4 +1,4 @@
-"""The threads that wait in gRPC for a watch or for a stream's records, and leave it for a fork."""
+"""The threads that are inside gRPC, and leave it for a fork."""
 
 import contextlib
 import os
@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 import grpc
 
-from ._shared import end_idle_streams
+from ._shared import end_idle_streams, end_streams
 
 if TYPE_CHECKING:
     from ._gateways import Gateway
@@ -36,20 +36,24 @@ class Readers:
         self._changed = threading.Condition()
         self._reads: dict[Any, Read] = {}
         self._forks, self._has_timer = 0, False
-        # The threads that are asking for a stream's records.
-        self._followers: set[int] = set()
+        # The threads that are making a call.
+        self._callers: set[int] = set()
 
     @contextlib.contextmanager
-    def following(self) -> Iterator[None]:
-        """Surrounds one attempt to read records. A fork waits for it, and cuts a long poll short."""
+    def calling(self) -> Iterator[None]:
+        """Surrounds any other use of gRPC. A fork waits for it, and cuts a long poll short."""
+        if (me := threading.get_ident()) in self._callers:
+            yield
+            return
         try:
             with self._changed:
-                self._changed.wait_for(lambda: not self._forks)
-                self._followers.add(threading.get_ident())
+                while self._forks:
+                    self._changed.wait()
+                self._callers.add(me)
             yield
         finally:
             with self._changed:
-                self._followers.discard(threading.get_ident())
+                self._callers.discard(me)
                 if self._forks:
                     self._changed.notify_all()
 
@@ -94,10 +98,10 @@ class Readers:
                 stream.cancel()
             # A signal's handler may fork on a thread that is reading.
             me = threading.get_ident()
-            while self._followers - {me} or any(it.thread != me for it in self._reads.values()):
+            while self._callers - {me} or any(it.thread != me for it in self._reads.values()):
                 end_idle_streams()
                 self._changed.wait(LONGEST_SILENCE / 50)
-        end_idle_streams()
+        end_streams()
 
     def go_on(self) -> None:
         with self._changed:

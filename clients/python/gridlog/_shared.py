@@ -31,6 +31,8 @@ EXPIRY_PERIOD = 0.02
 # A stream has threads, so it ends when it has been idle for this long. One that has been refused is
 # not asked for again within the same time.
 IDLE_TIMEOUT = 1.0
+# A fork waits this long for the answers to a stream's calls. Their callers then send them again.
+FORK_PATIENCE = 1.0
 # A call with this many seconds left is sent without a timeout.
 FOREVER = 1e6
 
@@ -107,6 +109,15 @@ class SharedStream:
             self._ended.set()
         self._responses.cancel()
         return True
+
+    def end_soon(self) -> None:
+        """Takes no more calls, and gives those that it has a short while to finish."""
+        with self._lock:
+            self._ended.set()
+        until = time.monotonic() + FORK_PATIENCE
+        while not self.end_if_idle(but_for="Read") and time.monotonic() < until:
+            time.sleep(EXPIRY_PERIOD / 10)
+        self._responses.cancel()
 
     def _requests(self) -> Iterator[pb.Requests]:
         """It never waits for more calls. A message has those that came while the last was sent."""
@@ -194,5 +205,14 @@ def end_idle_streams() -> None:
     """A program that only follows streams can then fork or exit with no thread inside gRPC."""
     for stream in _STREAMS.copy():
         if stream._process == this_process() and stream.end_if_idle(but_for="Read"):
+            for thread in stream._threads:
+                thread.join()
+
+
+def end_streams() -> None:
+    """The same for a fork, which must also end the streams that have calls of an event loop."""
+    for stream in _STREAMS.copy():
+        if stream._process == this_process():
+            stream.end_soon()
             for thread in stream._threads:
                 thread.join()

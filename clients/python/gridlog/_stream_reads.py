@@ -9,6 +9,8 @@ from .v1 import streams_pb2 as pb
 
 FULL_PAGE_BYTES = 1 << 20
 SMALLEST_PAGE_BYTES = 16 << 10
+# A page always has its first record, so only time can get a large one over a thin link.
+LARGE_RECORD_PATIENCE = 60.0
 
 
 def ease(request: pb.ReadRequest, was_slow: bool) -> None:

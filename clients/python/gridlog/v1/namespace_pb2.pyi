@@ -266,7 +266,7 @@ class SetAttrResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("identity", "path", "if_version", "token", "if_id", "recursive", "permanent", "lease_tokens", "break_leases")
+    __slots__ = ("identity", "path", "if_version", "token", "if_id", "recursive", "permanent", "lease_tokens", "break_leases", "expected_tokens")
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -276,6 +276,7 @@ class DeleteRequest(_message.Message):
     PERMANENT_FIELD_NUMBER: _ClassVar[int]
     LEASE_TOKENS_FIELD_NUMBER: _ClassVar[int]
     BREAK_LEASES_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_TOKENS_FIELD_NUMBER: _ClassVar[int]
     identity: Identity
     path: str
     if_version: int
@@ -285,7 +286,8 @@ class DeleteRequest(_message.Message):
     permanent: bool
     lease_tokens: _containers.RepeatedScalarFieldContainer[int]
     break_leases: bool
-    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ..., recursive: _Optional[bool] = ..., permanent: _Optional[bool] = ..., lease_tokens: _Optional[_Iterable[int]] = ..., break_leases: _Optional[bool] = ...) -> None: ...
+    expected_tokens: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, identity: _Optional[_Union[Identity, _Mapping]] = ..., path: _Optional[str] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., if_id: _Optional[int] = ..., recursive: _Optional[bool] = ..., permanent: _Optional[bool] = ..., lease_tokens: _Optional[_Iterable[int]] = ..., break_leases: _Optional[bool] = ..., expected_tokens: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class DeleteResponse(_message.Message):
     __slots__ = ()
