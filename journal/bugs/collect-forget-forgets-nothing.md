@@ -14,3 +14,8 @@ A receipt has one hash of its whole page, so the rest of a page cannot be checke
 In a transaction the page's partition states in its vote that the page is whole. Another collector could take a part of it before the commit point, so every forget now locks its queue.
 
 **Tests.** The fault case of this name, and `a_forget_says_whether_it_forgot_its_page_from_format_6_on`.
+
+## Old clients
+
+Rust clients and gateways of 0.3.0, and every client while the log had format 5, still got a bare success. Release 0.5.0 serves neither: it refuses those programs when they connect, and raises format 5 before it serves.
+`a_node_does_not_join_a_running_cluster_of_format_4_or_5` and the handshake's tests show that. Go and Python clients of 0.3.0 are sent the field, and must be upgraded to read it.

@@ -4,4 +4,4 @@
 
 **Cause, by reading.** Three fixes refuse these calls on purpose, since each could destroy data. The refusals have no effect.
 
-**Open.** No fix has been tried, and the gate has no test of it.
+**Closed by an upgrade step,** which the changelog gives. Serving those calls again would bring back the three losses. The gateway no longer words a refusal for those clients.

@@ -3,9 +3,12 @@
 A page of 1 MiB takes 4.3 s there, which is under half of the default timeout. Each follower is given two timeouts.
 
 It demands that both get a record. The control has 4 Mbit/s.
+
+LARGE=1 has records of 260,000 bytes on a link of 480 kbit/s, so that even the smallest page takes 4.3 s.
 """
 
 import contextlib
+import os
 import socket
 import subprocess
 import threading
@@ -15,7 +18,9 @@ from harness.case import CONTROL, main
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.languages import go_program, gridlog
 
-BYTES_A_SECOND = 500_000 if CONTROL else 250_000
+IS_LARGE = os.environ.get("LARGE") == "1"
+BYTES_A_SECOND = 500_000 if CONTROL else 60_000 if IS_LARGE else 250_000
+RECORD_BYTES, RECORDS = (260_000, 5) if IS_LARGE else (1000, 1100)
 GO = """package main
 import ("context"; "os"; "gridlog")
 func main() {
@@ -50,7 +55,7 @@ def thin_link(address):
 def scenario():
     with Launched(*ONE_OF_EACH, "--machine", "stream") as cluster:
         address, program = cluster.gateway()[0], go_program(cluster.root, GO)
-        cluster.run("stream", "append", "orders", input=("x" * 1000 + "\n") * 1100)
+        cluster.run("stream", "append", "orders", input=("x" * RECORD_BYTES + "\n") * RECORDS)
         go = subprocess.Popen([program, thin_link(address)])
         records, first = gridlog.Client([thin_link(address)]).stream("orders").follow(), None
         for _ in range(2):
