@@ -10,9 +10,7 @@
 //! keeps it in an empty hidden directory, which goes with the volume.
 
 use std::ops::ControlFlow::{Break, Continue};
-use std::time::Duration;
 
-use gridlog_machine::parts::Restoring;
 use gridlog_machine::{Actions, Moment, POSITIONS_PER_GENERATION};
 
 use super::QUEUE_ID;
@@ -164,21 +162,5 @@ impl Namespace {
             young,
             next,
         })
-    }
-}
-
-impl Restoring for Namespace {
-    fn warnings(&self, age: Duration) -> Vec<String> {
-        let own = self.disposal.collecting.iter().filter(|it| partition_of(it.0) == self.partition);
-        let floors = own.map(|(volume, collection)| (volume, collection.floor_s()));
-        let exposed = floors.filter(|&(_, floor_s)| Duration::from_secs(floor_s.into()) < age);
-        let warn = |(volume, floor_s)| {
-            format!(
-                "/{volume} collects with a floor of {floor_s} s, and this moment is {} s old, so the \
-                 contents of its files that died since may have been erased",
-                age.as_secs()
-            )
-        };
-        exposed.map(warn).collect()
     }
 }
