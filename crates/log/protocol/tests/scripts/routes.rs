@@ -4,7 +4,7 @@ use gridlog_protocol::wire::frontend::{MAX_COMMAND_BYTES, NO_FLOOR, Refusal, Req
 use gridlog_protocol::wire::message::{Message, ToProxy, ToReplica};
 use gridlog_protocol::wire::part::PartQuery;
 use gridlog_protocol::wire::value::Query;
-use gridlog_protocol::{ClientId, Participants, PartitionId, Route, Seq, Tag, codec};
+use gridlog_protocol::{ClientId, LogFormat, Participants, PartitionId, Route, Seq, Tag, codec};
 
 use crate::harness::{Cluster, MAJORITY, Reply, Shape};
 
@@ -83,9 +83,9 @@ fn a_tenant_pays_for_each_shard_and_each_partition() {
     assert!(cost(transaction, &many) > cost(transaction, &[2, 4]) * 100);
 }
 
-/// Such a batch would be sent again for ever, with other clients' writes in it.
+/// Such a batch would be sent again for ever, with other clients' writes in it. Format 7 logs the body once.
 #[test]
-fn a_request_whose_copies_would_not_fit_in_one_message_is_invalid() {
+fn a_request_whose_copies_would_not_fit_in_one_message_is_invalid_in_format_6() {
     const LARGEST: &[u8] = &[0; MAX_COMMAND_BYTES];
     let kinds: [Make; 2] = [
         |tag, ids| Request::ReadMany { tag, partitions: list(ids), query: LARGEST },
@@ -94,10 +94,17 @@ fn a_request_whose_copies_would_not_fit_in_one_message_is_invalid() {
             Request::Write { tag, client, seq, floor: NO_FLOOR, route, width: 1, command: LARGEST }
         },
     ];
-    let (mut c, all) = (Cluster::new(Shape { shards: 70, ..TWO_SHARDS }), Vec::from_iter(0..70));
-    for make in kinds {
-        assert_eq!(refusal(&mut c, make, &all), Some(Refusal::Invalid));
-        assert_eq!(refusal(&mut c, make, &all[..20]), None);
+    for (format, expected) in [(LogFormat::V6, Some(Refusal::Invalid)), (LogFormat::V7, None)] {
+        for make in kinds {
+            let mut c = Cluster::formatted(Shape { shards: 70, ..TWO_SHARDS });
+            c.restart_all_with(|first| first.format = format);
+            c.run_ms(1500);
+            let all = Vec::from_iter(0..70);
+            assert_eq!(refusal(&mut c, make, &all[..20]), None);
+            c.run_ms(1500);
+            assert_eq!(refusal(&mut c, make, &all), expected);
+            c.commit("behind it");
+        }
     }
 }
 

@@ -114,7 +114,7 @@ fn nothing_is_served_until_the_format_is_raised() {
     for request in [c.write("early"), c.read()] {
         assert_eq!(c.wait_for(request), Reply::Refused(Refusal::Unavailable));
     }
-    assert!(c.host("b1").status().waiting.concat().contains("format from 4 to 5"));
+    assert!(c.host("b1").status().waiting.concat().contains("format from 5 to 6"));
 
     // The batchers that refused must resume without a restart.
     "l1 l2 p1 p2 a1 a2 a3 r1 r2 u1".split(' ').for_each(|node| c.start(node));

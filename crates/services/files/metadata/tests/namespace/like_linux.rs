@@ -90,7 +90,7 @@ impl Linux<'_> {
                 }
                 Err(if is_directory { Error::CrossVolume } else { Error::Invalid })
             }
-            Op::Exchange { from, to, .. } if from != to && (is_volume(from) || is_volume(to)) => {
+            Op::Exchange { from, to, .. } if is_volume(from) || is_volume(to) => {
                 self.run(op).unwrap();
                 Err(Error::CrossVolume)
             }
