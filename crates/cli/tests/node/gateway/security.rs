@@ -309,3 +309,23 @@ async fn a_read_only_caller_changes_nothing_and_a_backup_key_is_not_served() {
     let mut nightly = gateway.files_as(&site, Some("certs/nightly"));
     assert_eq!(error(nightly.stat(request!(StatRequest, "/acme/a")).await), "");
 }
+
+#[tokio::test]
+async fn a_denied_write_gets_no_advice_about_the_paths_of_another_tenant() {
+    let (site, gateway) = secured().await;
+    ["mkdir /rival", "split /rival --at merger-plans"].iter().for_each(|it| site.run(it));
+    let is_advised = async |holder, path: &str| {
+        let mut files = gateway.files_as(&site, Some(holder));
+        let opened = files.open_session(pb::OpenSessionRequest { anchored: true }).await.unwrap();
+        // No path is at this anchor, so every permitted write is told of a better one.
+        let (client, seq) = (opened.get_ref().client, (1 << 17) + 999);
+        let identity = pb::Identity { client, seq, ..Default::default() };
+        let headers = match files.create(request!(CreateRequest, path, identity: identity)).await {
+            Ok(response) => response.metadata().clone(),
+            Err(refusal) => refusal.metadata().clone(),
+        };
+        headers.contains_key(gridlog_gateway::ANCHOR_HEADER)
+    };
+    assert!(is_advised("certs/admin", "/rival/own").await);
+    assert!(!is_advised("certs/shop", "/rival/guess").await);
+}

@@ -9,15 +9,14 @@ use std::sync::Arc;
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
+use gridlog_client::Identity;
 use gridlog_client::routing::AnchorRange;
-use gridlog_client::{Identity, Namespace};
-use gridlog_metadata::api::Op;
 use gridlog_protocol::PartitionId;
 use parking_lot::Mutex;
 use prost::Message;
 use tonic::metadata::{MetadataMap, MetadataValue};
 
-use crate::callers::Caller;
+use crate::callers::{Caller, Permitted};
 use crate::pb;
 
 /// Holds one encoded `AnchorRange`.
@@ -32,11 +31,9 @@ pub struct Advice(Mutex<Vec<pb::AnchorRange>>);
 
 impl Advice {
     /// Call it after the write, whose redirects have brought the routes up to date.
-    pub fn review(&self, namespace: &Namespace, op: Op<'_>, anchor: Option<PartitionId>) {
-        let Some(AnchorRange { keys, anchor }) = namespace.routes().better_anchor(op, anchor)
-        else {
-            return;
-        };
+    pub fn review(&self, write: Permitted<'_>, anchor: Option<PartitionId>) {
+        let better = write.namespace().routes().better_anchor(write.op(), anchor);
+        let Some(AnchorRange { keys, anchor }) = better else { return };
         let anchor = Identity::code_of(anchor);
         let range = pb::AnchorRange { start: keys.start, end: keys.end, anchor };
         let mut unsent = self.0.lock();

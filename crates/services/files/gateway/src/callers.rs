@@ -70,6 +70,24 @@ pub struct Caller {
     _connection: OwnedSemaphorePermit,
 }
 
+/// An operation that has passed [`Caller::check`]. All tenants share one cache of routes, which holds
+/// their paths, so a caller's [`Namespace`] is reached only through this.
+#[derive(Clone, Copy)]
+pub struct Permitted<'a> {
+    caller: &'a Caller,
+    op: Op<'a>,
+}
+
+impl<'a> Permitted<'a> {
+    pub fn op(self) -> Op<'a> {
+        self.op
+    }
+
+    pub fn namespace(self) -> &'a Namespace {
+        &self.caller.namespace
+    }
+}
+
 /// Leave to make one call, which lasts until it is dropped.
 pub struct Turn {
     _of_name: Arc<()>,
@@ -185,13 +203,13 @@ impl Caller {
     }
 
     /// The same test that a node puts to a client that comes directly.
-    pub fn check(&self, op: Op<'_>) -> Result<(), Failure> {
+    pub fn check<'a>(&'a self, op: Op<'a>) -> Result<Permitted<'a>, Failure> {
         if !op.is_read() {
             self.check_may_write()?;
         }
         let is_permitted = self.is_admin
             || permits_in_format_5(self.only.as_deref(), &op.route(), &codec::encode(&op));
-        is_permitted.then_some(()).ok_or(Failure::Denied)
+        is_permitted.then_some(Permitted { caller: self, op }).ok_or(Failure::Denied)
     }
 
     /// A read-only caller may send no write.
@@ -246,10 +264,6 @@ impl Caller {
 
     pub fn client(&self) -> &Client {
         &self.upstream.client
-    }
-
-    pub fn namespace(&self) -> &Namespace {
-        &self.namespace
     }
 
     /// Calls that wait for a dead shard must leave room for the others, so a call waits only if half

@@ -319,7 +319,7 @@ fn execute<T>(
     async move {
         let (caller, began) = (caller(request), Instant::now());
         let sending = async {
-            caller.check(op)?;
+            let permitted = caller.check(op)?;
             let _turn = caller.turn()?;
             let mut timeout = patience(request);
             if let Some(log) = request.unchecked_log().filter(|_| number.is_none() && !op.is_read())
@@ -328,15 +328,17 @@ fn execute<T>(
                 timeout = timeout.saturating_sub(began.elapsed());
             }
             let is_impatient = !caller.has_room_to_wait();
-            caller
-                .namespace()
-                .execute_locating(Terms { timeout, is_impatient, number }, &op, found_at)
-                .await
+            let terms = Terms { timeout, is_impatient, number };
+            let outcome = permitted.namespace().execute_locating(terms, &op, found_at).await;
+            // Nodes may know that this caller has lost the volume, while the gateway does not.
+            let is_denied = matches!(outcome, Err(Error::Failed(Failure::Denied)));
+            if let Some(it) = number.filter(|it| it.identity.is_in_anchored_session() && !is_denied)
+            {
+                caller.advice().review(permitted, it.identity.anchor());
+            }
+            outcome
         };
         let outcome = sending.await;
-        if let Some(number) = number.filter(|it| it.identity.is_in_anchored_session()) {
-            caller.advice().review(caller.namespace(), op, number.identity.anchor());
-        }
         let error = outcome.as_ref().map_or_else(|it| Some(it.name()), Answer::error_label);
         caller.count(op.label(), error, began.elapsed());
         outcome.map_err(|error| status_of(error, op))
