@@ -46,6 +46,17 @@ pub(super) fn time_of(value: &Value) -> Option<u64> {
     Some(value.stamp.wall_ms).filter(|&ms| ms > 0)
 }
 
+/// An LZ4 block that holds `bytes` as they are. Slots have several tenants' paths, and the size of an
+/// upload would show whether one had guessed another's. A packed slot is compressed already.
+fn literal_block(bytes: &[u8]) -> Vec<u8> {
+    let mut block = vec![(bytes.len().min(15) as u8) << 4];
+    if let Some(more) = bytes.len().checked_sub(15) {
+        block.extend(std::iter::repeat_n(u8::MAX, more / 255).chain([(more % 255) as u8]));
+    }
+    block.extend_from_slice(bytes);
+    block
+}
+
 impl Segment {
     /// `values` must not be empty.
     pub fn pack(
@@ -57,7 +68,7 @@ impl Segment {
         let unpacked = JOURNAL.encode(&values);
         assert!(unpacked.len() <= MOST_UNPACKED_BYTES, "no reader would take this segment");
         let (timeline, unpacked_bytes) = (timeline.into(), unpacked.len() as u64);
-        let compressed = lz4_flex::block::compress(&unpacked).into();
+        let compressed = literal_block(&unpacked).into();
         let packed = Packed { timeline, shard, first, state_hash, unpacked_bytes, compressed };
         let (bytes, times) = (SEGMENT.encode(&packed), values.iter().filter_map(time_of));
         let segment = Segment {
@@ -137,7 +148,7 @@ impl Packed {
 
 #[cfg(test)]
 mod tests {
-    use gridlog_protocol::wire::value::Stamp;
+    use gridlog_protocol::wire::value::{Batch, Body, Stamp};
 
     use super::*;
 
@@ -148,6 +159,30 @@ mod tests {
             [30, 0, 10, 20].map(|wall_ms| Value::no_op(Stamp { wall_ms, ..<_>::default() }));
         let (segment, bytes) = Segment::pack(OWN, Slot(5), &values, None);
         (values.into(), segment, bytes)
+    }
+
+    #[test]
+    fn a_segments_size_does_not_show_whether_a_slot_repeats_another() {
+        let slot = |path: &'static [u8]| {
+            let batch = Batch { broadcast: path.into(), ..Batch::default() };
+            Value { stamp: Stamp::default(), body: Body::Batches(vec![batch]) }
+        };
+        let size = |guess| {
+            let values = [slot(b"/clinic/merger-plans/annex.pdf"), slot(guess)];
+            Segment::pack(OWN, Slot(5), &values, None).0.bytes
+        };
+        assert_eq!(
+            size(b"/clinic/merger-plans/annex.pdf"),
+            size(b"/clinic/a-wrong-guess/bids.txt")
+        );
+    }
+
+    #[test]
+    fn a_literal_block_of_any_length_is_read_as_lz4() {
+        for length in (1..600).chain([100_000]) {
+            let bytes = vec![7; length];
+            assert_eq!(lz4_flex::block::decompress(&literal_block(&bytes), length).unwrap(), bytes);
+        }
     }
 
     #[test]

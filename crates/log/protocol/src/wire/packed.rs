@@ -9,18 +9,22 @@
 //!
 //! Invariants:
 //!
+//! - No two principals' bytes are compressed together. See [`frames`].
 //! - Unpacking gives a shard the same batches, and so the same positions, as narrowing them would have.
 //! - [`Batch::size_bytes`] counts what a packed batch unpacks to. So a limit on values in memory still
 //!   bounds the work and the memory that they lead to.
 //! - Nothing unpacks to more than [`MOST_GAIN`] times its size. So does a limit on the bytes of a file.
+
+mod frames;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::bulk::Decompressor;
 
+use self::frames::{Run, frames_of};
 use super::value::{Batch, Broadcast, ShardRecords};
 use crate::{LogFormat, NodeId, ShardId, codec};
 
@@ -30,20 +34,13 @@ pub const MOST_GAIN: usize = 4;
 const LEAST_COMPRESSED_BYTES: usize = 512;
 /// Bytes that lose less than this fraction are not worth the time, which on some loads would set the rate.
 const LEAST_SAVED_DIVISOR: usize = 8;
-/// Whether long bytes are worth it is judged by so many stretches of this length.
-const SAMPLED_STRETCHES: usize = 4;
-const STRETCH_BYTES: usize = 512;
-/// The quickest level that also codes single bytes by their frequency.
-const LEVEL: i32 = 1;
 
 thread_local! {
-    // These only keep their buffers. What they make depends on nothing but their input.
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(LEVEL).expect("the level is valid"));
+    // It only keeps its buffers. What it makes depends on nothing but its input.
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-/// Some bytes, which are compressed unless `stored` has their length. Padding may follow its encoding.
+/// Some bytes, which are Zstandard frames unless `stored` has their length. Padding may follow its encoding.
 #[derive(Serialize, Deserialize)]
 struct Piece<'a> {
     unpacked_bytes: usize,
@@ -92,39 +89,41 @@ fn packed(batches: &[Batch]) -> Option<Batch> {
             by_shard.entry(shard).or_default().push(Slice { batch, responder, commands });
         }
     }
-    let by_shard = by_shard.into_iter().map(|(shard, slices)| {
-        let mut bytes = Vec::with_capacity(codec::encoded_bytes(&slices));
-        slices.iter().for_each(|slice| codec::append(slice, &mut bytes));
-        ShardRecords { shard, responder: slices[0].responder, commands: compress(&bytes).into() }
+    let by_shard = by_shard.into_iter().map(|(shard, slices)| ShardRecords {
+        shard,
+        responder: slices[0].responder,
+        commands: compress(&slices).into(),
     });
-    let broadcast = codec::encode(&Broadcast::Packed(&compress(&common))).into();
+    // The common records are of all tenants.
+    let broadcast = codec::encode(&Broadcast::Packed(&piece_of(&common, None))).into();
     let (width, broadcast_width) = widths;
     Some(Batch { width, broadcast_width, broadcast, by_shard: by_shard.collect() })
 }
 
-/// Returns an encoded [`Piece`].
-fn compress(bytes: &[u8]) -> Vec<u8> {
-    let frame = seems_compressible(bytes).then(|| frame_of(bytes)).flatten();
-    let stored = frame.as_deref().unwrap_or(bytes);
+/// Returns an encoded [`Piece`]. The batches that have only one owner's records are put side by side,
+/// so that they make one run. Within a batch the order stays.
+fn compress(slices: &[Slice<'_>]) -> Vec<u8> {
+    let divided = Vec::from_iter(slices.iter().map(|it| (it, Run::all_in(it.commands))));
+    let mut by_batch = Vec::from_iter(divided.chunk_by(|one, next| one.0.batch == next.0.batch));
+    by_batch.sort_by_key(|slices| match slices {
+        [(_, runs)] if runs.len() == 1 => runs[0].owner,
+        _ => None,
+    });
+    let (mut bytes, mut runs) = (Vec::with_capacity(codec::encoded_bytes(&slices)), Vec::new());
+    for (slice, own_runs) in by_batch.into_iter().flatten() {
+        let start = bytes.len();
+        codec::append(slice, &mut bytes);
+        let header = Run { bytes: bytes.len() - start - slice.commands.len(), ..own_runs[0] };
+        [header].iter().chain(own_runs).for_each(|run| run.add_to(&mut runs));
+    }
+    piece_of(&bytes, frames_of(&bytes, &runs).as_deref())
+}
+
+fn piece_of(bytes: &[u8], frames: Option<&[u8]>) -> Vec<u8> {
+    let stored = frames.unwrap_or(bytes);
     let mut piece = codec::encode(&Piece { unpacked_bytes: bytes.len(), stored });
     piece.resize(piece.len().max(bytes.len().div_ceil(MOST_GAIN)), 0);
     piece
-}
-
-fn seems_compressible(bytes: &[u8]) -> bool {
-    let step = bytes.len() / SAMPLED_STRETCHES;
-    if step < 4 * STRETCH_BYTES {
-        return bytes.len() >= LEAST_COMPRESSED_BYTES;
-    }
-    let stretches: [_; SAMPLED_STRETCHES] =
-        std::array::from_fn(|it| &bytes[it * step..][..STRETCH_BYTES]);
-    frame_of(&stretches.concat()).is_some()
-}
-
-/// `None` unless it saves enough, and so is shorter than `bytes`.
-fn frame_of(bytes: &[u8]) -> Option<Vec<u8>> {
-    let frame = COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)).ok()?;
-    saves_enough(bytes.len(), frame.len()).then_some(frame)
 }
 
 fn saves_enough(before: usize, after: usize) -> bool {
@@ -202,8 +201,101 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::wire::addressed::Addressed;
+    use crate::wire::builder::BatchBuilder;
+    use crate::wire::value::{Command, ReplyTo};
+    use crate::{ClientId, ConnId, PartitionId, Position, Principal, Seq, Tag, testing};
 
     const SHARDS: u16 = 4;
+    const SHOP: Principal = Principal(4);
+    const BANK: Principal = Principal(6);
+
+    /// The ways in which a tenant's bytes get into a slot.
+    #[derive(Clone, Copy, Debug)]
+    enum Way {
+        Command,
+        Transaction,
+        Read,
+        Moving,
+        Vote,
+    }
+
+    fn batch_of(records: &[(Principal, Way, &[u8])]) -> Batch {
+        let (mut builder, membership) =
+            (BatchBuilder::default(), testing::two_proxies().membership);
+        let (partition, responder, client) = (PartitionId(1), NodeId(1), ClientId(5));
+        let reply_to = ReplyTo { unbatcher: responder, conn: ConnId(2), tag: Tag(3) };
+        let both = crate::Participants::distinct([1, 2].map(PartitionId));
+        for &(principal, way, bytes) in records {
+            let (seq, transaction) = (Seq(1), Position(9));
+            let command = Command { reply_to, principal, client, seq, floor: seq, width: 1, bytes };
+            let addressed = match way {
+                Way::Command => {
+                    builder.push_command(ShardId(0), partition, command);
+                    continue;
+                }
+                Way::Moving => {
+                    builder.push_broadcast(&Broadcast::Moving { partition, responder, command });
+                    continue;
+                }
+                Way::Transaction => Addressed::Transaction { participants: both.clone(), command },
+                Way::Read => {
+                    Addressed::Read { partitions: both.clone(), principal, reply_to, query: bytes }
+                }
+                Way::Vote => {
+                    Addressed::Vote { transaction, client, voter: 0, turn: 0, vote: bytes }
+                }
+            };
+            builder.push_addressed(&both, &addressed, &membership.placement, membership.epoch);
+        }
+        builder.seal(|_| responder)
+    }
+
+    #[test]
+    fn no_length_shows_whether_one_tenant_has_guessed_the_path_of_another() {
+        let rng = &mut SmallRng::seed_from_u64(4);
+        let mut noise = |length| Vec::from_iter((0..length).map(|_| rng.random::<u8>()));
+        let (secret, other, filler) = (noise(64), noise(64), noise(3000));
+        let guess = [&secret[..], &filler, &[0; 5000]].concat();
+        let ways = [Way::Command, Way::Transaction, Way::Read, Way::Moving, Way::Vote];
+        for (own_way, way) in ways.into_iter().flat_map(|own| ways.map(|way| (own, way))) {
+            let lengths = |path: &[u8]| {
+                let records = [(SHOP, own_way, &guess[..]), (BANK, way, path)];
+                let apart = Vec::from_iter(records.chunks(1).map(batch_of));
+                [vec![batch_of(&records)], apart].map(|it| packed(&it).unwrap().wire_bytes())
+            };
+            assert_eq!(lengths(&secret), lengths(&other), "{own_way:?} beside {way:?}");
+        }
+    }
+
+    #[test]
+    fn a_tenants_batches_are_compressed_together_though_others_lie_between() {
+        let rng = &mut SmallRng::seed_from_u64(5);
+        let paths = [SHOP, BANK].map(|it| (it, Vec::from_iter((0..200).map(|_| rng.random()))));
+        let each = paths.iter().map(|(tenant, path)| batch_of(&[(*tenant, Way::Command, path)]));
+        let batches = Vec::from_iter(each.cycle().take(100));
+        let packed = packed(&batches).unwrap();
+        assert!(packed.wire_bytes() * 3 < packed.size_bytes());
+        assert_eq!(packed.unpack(ShardId(0)).unwrap(), batches);
+    }
+
+    /// The lengths pass the limit of a raw block.
+    #[test]
+    fn any_mixture_of_raw_and_compressed_frames_is_unpacked_whole() {
+        let rng = &mut SmallRng::seed_from_u64(6);
+        let noise = Vec::from_iter((0..300_000).map(|_| rng.random::<u8>()));
+        let near_a_block = (128 << 10) - 60..(128 << 10) + 10;
+        for length in (0..40).chain(near_a_block).chain([noise.len()]) {
+            let (vote, own) =
+                ((BANK, Way::Vote, &noise[..length]), (SHOP, Way::Command, &[7; 5000][..]));
+            for records in [&[vote, own][..], &[own, vote], &[vote, own, vote, own]] {
+                let batches = [batch_of(records).for_shard(ShardId(0))];
+                let packed = packed(&batches).unwrap();
+                assert!(packed.wire_bytes() + 3000 < packed.size_bytes());
+                assert_eq!(packed.unpack(ShardId(0)).unwrap(), batches);
+            }
+        }
+    }
 
     /// Its bytes are drawn from so many `symbols`, which decides how well they compress.
     fn random_batches(rng: &mut SmallRng, symbols: u16) -> Vec<Batch> {
@@ -263,8 +355,9 @@ mod tests {
         let rng = &mut SmallRng::seed_from_u64(3);
         for (symbols, gains) in [(32, true), (64, true), (200, false), (256, false)] {
             let bytes = Vec::from_iter((0..50_000).map(|_| rng.random_range(0..symbols) as u8));
-            assert_eq!(seems_compressible(&bytes), gains, "{symbols}");
-            assert_eq!(compress(&bytes).len() < bytes.len(), gains, "{symbols}");
+            assert_eq!(frames::sample_gains(&bytes), gains, "{symbols}");
+            let whole = Run { owner: Some(Principal(2)), bytes: bytes.len() };
+            assert_eq!(frames_of(&bytes, &[whole]).is_some(), gains, "{symbols}");
         }
     }
 

@@ -138,6 +138,14 @@ pub struct Entries<'a> {
 /// The same without the addressed records.
 pub struct Records<'a>(Entries<'a>);
 
+impl Entries<'_> {
+    /// How many bytes follow the last entry that it gave.
+    #[inline]
+    pub(super) fn unread_bytes(&self) -> usize {
+        self.rest.len()
+    }
+}
+
 impl<'a> Iterator for Entries<'a> {
     type Item = Entry<'a>;
 
@@ -265,14 +273,25 @@ pub struct CommandDecoder<'a> {
 }
 
 impl<'a> CommandDecoder<'a> {
-    /// `None` if the command is garbled.
+    /// Who sent the command, unless that is garbled.
     #[inline]
-    pub fn decode(&mut self, record: Record<'a>) -> Option<Placed<'a>> {
-        let Record { partition, sender, head, bytes } = record;
+    pub(super) fn principal(&mut self, record: Record<'a>) -> Option<Principal> {
+        self.sender_of(record).map(|it| it.principal)
+    }
+
+    #[inline(always)]
+    fn sender_of(&mut self, Record { sender, .. }: Record<'a>) -> Option<Sender> {
         if !std::ptr::eq(sender, self.encoded_sender) {
             (self.encoded_sender, self.sender) = (sender, Sender::decode(sender));
         }
-        let Sender { unbatcher, conn, principal, client, floor } = self.sender?;
+        self.sender
+    }
+
+    /// `None` if the command is garbled.
+    #[inline]
+    pub fn decode(&mut self, record: Record<'a>) -> Option<Placed<'a>> {
+        let Record { partition, head, bytes, .. } = record;
+        let Sender { unbatcher, conn, principal, client, floor } = self.sender_of(record)?;
         let PlacedHead { tag, seq, offset, width } = PlacedHead::decode(head)?;
         let reply_to = ReplyTo { unbatcher, conn, tag };
         let command = Command { reply_to, principal, client, seq, floor, width, bytes };
