@@ -9,3 +9,4 @@ mod seeds;
 mod sidecars;
 mod site;
 mod tenants;
+mod withdrawals;

@@ -47,6 +47,7 @@ pub struct ClusterWith<R> {
     /// The first membership in that file, whose zones may have been edited.
     pub(crate) listed_first: Option<Arc<Membership>>,
     pub(crate) acting_for: Option<Principal>,
+    pub(crate) proofs: Arc<sidecar::Proofs>,
 }
 
 impl<R: Routes> ClusterWith<R> {
@@ -77,6 +78,7 @@ impl<R: Routes> ClusterWith<R> {
             listed_seeds: Arc::default(),
             listed_first: None,
             acting_for: None,
+            proofs: Arc::default(),
         }
     }
 
@@ -124,12 +126,13 @@ impl<R: Routes> ClusterWith<R> {
             listed_seeds: Arc::default(),
             listed_first: None,
             acting_for: None,
+            proofs: Arc::default(),
         }
     }
 
     /// Calls the cluster over TLS from now on, as the holder of this certificate.
     pub fn secured(self, tls: Tls) -> Self {
-        Self { tls: Some(tls), ..self }
+        Self { tls: Some(tls), proofs: Arc::default(), ..self }
     }
 
     /// Opens and uses sessions as `principal`. Nodes heed this only from a gateway's certificate.
@@ -140,9 +143,16 @@ impl<R: Routes> ClusterWith<R> {
     /// Routes operations by `routes` from now on, and no longer by the cache that it shared with
     /// its clones.
     pub fn with_routes<T: Routes>(self, routes: T) -> ClusterWith<T> {
-        let ClusterWith { directory, tls, listed_seeds, listed_first, acting_for, routes: _ } =
-            self;
-        ClusterWith { directory, tls, routes, listed_seeds, listed_first, acting_for }
+        let ClusterWith {
+            directory,
+            tls,
+            listed_seeds,
+            listed_first,
+            acting_for,
+            proofs,
+            routes: _,
+        } = self;
+        ClusterWith { directory, tls, routes, listed_seeds, listed_first, acting_for, proofs }
     }
 
     pub fn routes(&self) -> &R {
@@ -219,7 +229,13 @@ impl<R: Routes> ClusterWith<R> {
         let membership = self.directory.membership();
         let member = membership.as_ref().and_then(|membership| membership.nodes.get(&node));
         let member = member.ok_or_else(|| io::Error::other("the sidecar has been removed"))?;
-        sidecar::connect(member, self.tls.as_ref()).await
+        let token = Arc::new(());
+        let stream = sidecar::connect(member, self.tls.as_ref(), token.clone()).await?;
+        if self.holder().is_some_and(|it| it.renews_its_proof()) {
+            let (cluster, sidecar) = (self.clone().with_routes(()), (node, member.clone()));
+            tokio::spawn(sidecar::renew_proof(cluster, sidecar, Arc::downgrade(&token)));
+        }
+        Ok(stream)
     }
 
     /// Comes before each dial. A client that a thief keeps content would never dial again, so the

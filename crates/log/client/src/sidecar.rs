@@ -1,29 +1,80 @@
 //! The client's end of a connection to the sidecar on its host. See [`local`] for the handshake.
 
+use std::collections::HashMap;
 use std::io::ErrorKind::WouldBlock;
 use std::io::{self, Read};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
+use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::{Instant, SystemTime};
 
-use gridlog_protocol::Member;
+use gridlog_protocol::{Member, NodeId};
+use gridlog_transport::handshake::Greeting;
 use gridlog_transport::local::{self, ListenerProcess, Verdict};
 use gridlog_transport::mailbox::{self, Bypass};
-use gridlog_transport::tls::{Holder, Kind, Peer, SIGNS_NAME, Tls, sign_name};
+use gridlog_transport::tls::{Holder, Kind, PROOF_PERIOD, Peer, Tls, sign_name};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::unix::pipe::{Receiver, Sender};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use crate::Revocable;
 use crate::stream::Stream;
+use crate::{Cluster, Revocable};
 
-pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn Stream>> {
+/// When a process last gave each sidecar a proof that lapses. One proof serves all its connections.
+#[derive(Debug, Default)]
+pub struct Proofs(Mutex<HashMap<NodeId, Instant>>);
+
+impl Proofs {
+    /// Whether a new one is due, which the caller must then give.
+    fn take_turn(&self, sidecar: NodeId, connected_at: Instant) -> bool {
+        let mut all = self.0.lock().expect("nothing panics under this lock");
+        let last = all.entry(sidecar).or_insert(connected_at);
+        let is_due = last.elapsed() >= PROOF_PERIOD;
+        if is_due {
+            *last = Instant::now();
+        }
+        is_due
+    }
+}
+
+/// Keeps the sidecar's proof of this key fresh while `connection` is open. A proof comes with a handshake,
+/// so each takes a brief connection of its own.
+pub async fn renew_proof(cluster: Cluster, sidecar: (NodeId, Member), connection: Weak<()>) {
+    let ((node, member), connected_at) = (sidecar, Instant::now());
+    let call = async || {
+        let mut stream = connect(&member, cluster.tls.as_ref(), Arc::default()).await?;
+        let mut greeting = Vec::new();
+        Greeting { callee: Some(node), ..cluster.directory().greeting() }.append(&mut greeting);
+        stream.write_all(&greeting).await?;
+        stream.flush().await?;
+        stream.read_u8().await
+    };
+    loop {
+        sleep(PROOF_PERIOD / 5).await;
+        if connection.strong_count() == 0 {
+            return;
+        }
+        if cluster.proofs.take_turn(node, connected_at) {
+            // A sidecar whose proof has lapsed sends its client to the servers.
+            _ = timeout(PROOF_PERIOD, call()).await;
+        }
+    }
+}
+
+/// The connection holds `token` until it is dropped.
+pub async fn connect(
+    sidecar: &Member,
+    tls: Option<&Tls>,
+    token: Arc<()>,
+) -> io::Result<Box<dyn Stream>> {
     let socket = local::connect(&sidecar.address)?;
     let listener = ListenerProcess::of(&socket)?;
-    let stream = LocalStream { awaits_offer: tls.is_none(), ..LocalStream::new(socket)? };
+    let stream = LocalStream { awaits_offer: tls.is_none(), ..LocalStream::new(socket, token)? };
     let Some(tls) = tls else { return Ok(Box::new(stream)) };
     // Files that cannot be used leave the old certificate in place, which may yet be good.
     _ = tls.reload();
@@ -36,10 +87,12 @@ pub async fn connect(sidecar: &Member, tls: Option<&Tls>) -> io::Result<Box<dyn 
     let Some(peer) = Peer::of(stream.get_ref().1).filter(|it| *it.holder() == expected) else {
         return Err(io::Error::other("another node answers on the sidecar's socket"));
     };
-    let is_signed = stream.get_ref().1.alpn_protocol() == Some(SIGNS_NAME);
-    let sign =
-        || sign_name(&sidecar.name, &config).ok_or_else(|| io::Error::other("the key cannot sign"));
-    stream.write_all(&local::opening(listener, is_signed.then(sign).transpose()?)).await?;
+    let sign = |agreed| {
+        let signature = sign_name(&sidecar.name, agreed, SystemTime::now(), &config);
+        signature.ok_or_else(|| io::Error::other("the key cannot sign"))
+    };
+    let signature = stream.get_ref().1.alpn_protocol().map(sign).transpose()?;
+    stream.write_all(&local::opening(listener, signature)).await?;
     stream.flush().await?;
     let drops_tls = stream.read_u8().await? == Verdict::DropTls as u8;
     stream.get_mut().0.awaits_offer = true;
@@ -63,16 +116,18 @@ struct LocalStream {
     awaits_offer: bool,
     /// Rings when answers have been posted.
     bell: Option<Sender>,
+    _token: Arc<()>,
 }
 
 impl LocalStream {
-    fn new(socket: UnixStream) -> io::Result<LocalStream> {
+    fn new(socket: UnixStream, token: Arc<()>) -> io::Result<LocalStream> {
         Ok(LocalStream {
             socket: Receiver::from_owned_fd_unchecked(socket.into())?,
             awaiting_room: None,
             bypass: Bypass::default(),
             awaits_offer: false,
             bell: None,
+            _token: token,
         })
     }
 

@@ -46,6 +46,7 @@ fn survey(replicas: [Option<&[(u64, u64)]>; 3], serving: bool) -> Survey {
         nodes: nodes.collect(),
         membership: membership.into(),
         revoked: Default::default(),
+        unrevoked: Vec::new(),
         stray_seeds: Vec::new(),
         first: None,
     }

@@ -22,6 +22,12 @@ pub fn read_tail(folder: &Path) -> io::Result<Vec<AuditRecord>> {
     Ok(tail.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice).collect())
 }
 
+/// All the records, for a folder of certificates, whose file is small.
+pub fn read_all(folder: &Path) -> io::Result<Vec<AuditRecord>> {
+    let file = std::fs::read(folder.join(NAME))?;
+    Ok(file.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice).collect())
+}
+
 /// Opens the file afresh, so that an operator may move it away at any time.
 pub fn append(folder: &Path, record: &AuditRecord) -> io::Result<()> {
     let mut file =

@@ -46,18 +46,34 @@ pub fn issue(
     authority.issue_all(holders, lifetime)?;
     let granted = authority.lifetime(lifetime, SystemTime::now()).div_duration_f64(days(1)) as u32;
     holders.iter().try_for_each(|Holder { name, kind }| {
-        let kind = match kind {
-            Kind::Node => "a node".into(),
-            Kind::Admin => "an administrator".into(),
-            Kind::Gateway => "a gateway".into(),
-            Kind::Client(Grant::All) => "a client of all volumes".into(),
-            Kind::Client(Grant::Only(volumes)) => format!("a client of {volumes:?}"),
-            Kind::Reader(Grant::All) => "a read-only client of all volumes".into(),
-            Kind::Reader(Grant::Only(volumes)) => format!("a read-only client of {volumes:?}"),
-            Kind::Backup => "a backup key".into(),
+        let kind = match kind.grant() {
+            Some(Grant::All) => format!("{} of all volumes", title(kind)),
+            Some(Grant::Only(volumes)) => format!("{} of {volumes:?}", title(kind)),
+            None => title(kind).into(),
         };
         record(authority.folder(), format!("issue {name} for {granted} days, as {kind}"))
     })
+}
+
+/// What the audit record calls a holder of this kind.
+pub fn title(kind: &Kind) -> &'static str {
+    match kind {
+        Kind::Node => "a node",
+        Kind::Admin => "an administrator",
+        Kind::Gateway => "a gateway",
+        Kind::Client(_) => "a client",
+        Kind::Reader(_) => "a read-only client",
+        Kind::Backup => "a backup key",
+    }
+}
+
+/// The [title] of each certificate that the audit record in `folder` shows for this name. Only its holder
+/// needs a certificate, so the folder may have no other trace of it.
+pub fn titles_issued_to(folder: &Path, name: &str) -> Vec<String> {
+    let (records, start) =
+        (audit_file::read_all(folder).unwrap_or_default(), format!("issue {name} "));
+    let kinds = records.iter().filter_map(|it| it.detail.strip_prefix(&start)?.split_once(", as "));
+    kinds.filter_map(|(_, kind)| kind.split(" of ").next()).map(String::from).collect()
 }
 
 /// Adds to the audit record in a folder of certificates.

@@ -1,5 +1,5 @@
-//! Keeps the latest membership, the places of backups, the audit records and the folder's location
-//! on disk, without holding up the loop.
+//! Keeps the latest membership, the places of backups, the revocations, the audit records and the
+//! folder's location on disk, without holding up the loop.
 
 use std::io;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use gridlog_protocol::{
     BackupPlaces, Context, Effect, Formats, LogFormat, Membership, Readdressing,
 };
 use gridlog_storage::{DataDir, Location, reverted};
+use gridlog_transport::tls::Withdrawals;
 
 use crate::NodeError;
 use crate::inbox::{News, Post};
@@ -30,6 +31,7 @@ enum Update {
     Places(BackupPlaces),
     Audit(AuditRecord),
     Location(Location),
+    Revocations(Withdrawals),
     DiscardRevertedVotes,
 }
 
@@ -59,6 +61,12 @@ impl Cache {
                 Update::Location(location) => {
                     if let Err(error) = dir.save_location(&location) {
                         tracing::warn!(%error, "could not save the folder's location");
+                    }
+                    Ok(())
+                }
+                Update::Revocations(all) => {
+                    if let Err(error) = dir.save_revocations(&all) {
+                        tracing::warn!(%error, "could not save the revocations");
                     }
                     Ok(())
                 }
@@ -118,6 +126,10 @@ impl Cache {
 
     pub fn keep_location(&self, location: Location) {
         self.send(Update::Location(location));
+    }
+
+    pub fn keep_revocations(&self, all: Withdrawals) {
+        self.send(Update::Revocations(all));
     }
 
     /// The folder stays locked while this is held.

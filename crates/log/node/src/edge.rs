@@ -64,11 +64,10 @@ impl Handler for Edge {
         proof: Option<Introduction>,
     ) {
         self.host.cx.process.clients += 1;
-        let credentials = holder.map_or(Credentials::UNAUTHENTICATED, Holder::into_credentials);
-        let cx = &mut self.host.cx;
-        if let Some((proof, introduced)) = proof.zip(cx.introduced.as_mut()) {
-            self.own_clients.on_open(conn, &proof, &credentials, introduced, cx.me);
+        if let Some((proof, holder)) = proof.zip(holder.as_ref()) {
+            self.own_clients.on_open(conn, &proof, holder, &mut self.host.cx);
         }
+        let credentials = holder.map_or(Credentials::UNAUTHENTICATED, Holder::into_credentials);
         self.host.on_client_open(conn, credentials);
     }
 

@@ -4,28 +4,31 @@
 //! Introductions travel ahead of the requests, on the same connection. A server that lacks one asks for all again.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use gridlog_protocol::access::Credentials;
-use gridlog_protocol::confinement::Introduced;
 use gridlog_protocol::wire::message::{Envelope, Message, ToProxy, ToReplica};
 use gridlog_protocol::{ConnId, Context, NodeId, Role, codec};
-use gridlog_transport::tls::{Introduction, Peer, RulesVersion, Tls, VERIFICATIONS_PER_ROUND};
+use gridlog_transport::tls::{
+    Holder, Introduction, Peer, RulesVersion, Term, Tls, VERIFICATIONS_PER_ROUND,
+};
 
 /// A sidecar's side.
 #[derive(Default)]
 pub struct OwnClients {
-    /// One for each chain of certificates, in the order in which they came.
-    by_number: BTreeMap<u64, OwnClient>,
-    by_chain: HashMap<Vec<u8>, u64>,
-    by_conn: HashMap<ConnId, u64>,
+    /// The newest proof for each chain of certificates, in the order in which they came.
+    by_number: BTreeMap<u64, Message>,
+    by_chain: HashMap<Arc<[u8]>, OwnClient>,
+    by_conn: HashMap<ConnId, Arc<[u8]>>,
     next_number: u64,
     /// For each server, the first number that it has not been sent.
     unsent: HashMap<NodeId, u64>,
 }
 
 struct OwnClient {
-    introduction: Message,
+    /// The number and the term of its proof, while that counts.
+    proof: Option<(u64, Term)>,
     credentials: Credentials,
     connections: usize,
     /// It has had no connection since the last tick. Until then its last requests may still be on their way.
@@ -36,31 +39,37 @@ impl OwnClients {
     pub fn on_open(
         &mut self,
         conn: ConnId,
-        introduction: &Introduction,
-        credentials: &Credentials,
-        introduced: &mut Introduced,
-        me: NodeId,
+        proof: &Introduction,
+        holder: &Holder,
+        cx: &mut Context,
     ) {
-        let entry = self.by_chain.entry(introduction.chain());
-        let number = *entry.or_insert(self.next_number);
-        let client = self.by_number.entry(number).or_insert_with(|| {
-            self.next_number += 1;
-            introduced.add(me, credentials.clone());
-            let introduction = Message::Introduction(codec::encode(introduction).into());
-            OwnClient {
-                introduction,
-                credentials: credentials.clone(),
-                connections: 0,
-                is_idle: false,
-            }
+        let Some(introduced) = &mut cx.introduced else { return };
+        let entry = self.by_chain.entry(proof.chain().into());
+        self.by_conn.insert(conn, entry.key().clone());
+        let client = entry.or_insert_with(|| OwnClient {
+            proof: None,
+            credentials: holder.clone().into_credentials(),
+            connections: 0,
+            is_idle: false,
         });
         (client.connections, client.is_idle) = (client.connections + 1, false);
-        self.by_conn.insert(conn, number);
+
+        let is_news = |term: &Term| {
+            term.can_begin(cx.membership.format, SystemTime::now())
+                && client.proof.is_none_or(|(_, known)| term.is_well_after(known))
+        };
+        let Some(term) = proof.term_for(holder).filter(is_news) else { return };
+        match client.proof.replace((self.next_number, term)) {
+            Some((older, _)) => _ = self.by_number.remove(&older),
+            None => introduced.add(cx.me, client.credentials.clone()),
+        }
+        self.by_number.insert(self.next_number, Message::Introduction(codec::encode(proof).into()));
+        self.next_number += 1;
     }
 
     pub fn on_close(&mut self, conn: ConnId) {
-        if let Some(number) = self.by_conn.remove(&conn) {
-            self.by_number.entry(number).and_modify(|client| client.connections -= 1);
+        if let Some(chain) = self.by_conn.remove(&conn) {
+            self.by_chain.entry(chain).and_modify(|client| client.connections -= 1);
         }
     }
 
@@ -80,27 +89,30 @@ impl OwnClients {
         let first = is_due.then(|| self.unsent.insert(server, self.next_number).unwrap_or(0));
         let (log, epoch, all) = (next.log, next.epoch, &self.by_number);
         let clients = first.into_iter().flat_map(|first| all.range(first..));
-        clients.map(move |(_, it)| Envelope { log, epoch, message: it.introduction.clone() })
+        clients.map(move |(_, it)| Envelope { log, epoch, message: it.clone() })
     }
 
-    /// Forgets the clients that have left.
+    /// Forgets the clients that have left, and the proofs that have lapsed.
     pub fn tick(&mut self, cx: &mut Context) {
         let Some(introduced) = &mut cx.introduced else { return };
-        self.by_number.retain(|_, client| {
-            let has_left = std::mem::replace(&mut client.is_idle, client.connections == 0);
-            if has_left {
+        let (format, now) = (cx.membership.format, SystemTime::now());
+        self.by_chain.retain(|_, client| {
+            let was_idle = std::mem::replace(&mut client.is_idle, client.connections == 0);
+            let ended = client.proof.take_if(|(_, term)| was_idle || term.has_ended(format, now));
+            if let Some((number, _)) = ended {
+                self.by_number.remove(&number);
                 introduced.remove(cx.me, &client.credentials);
             }
-            !has_left
+            !was_idle
         });
-        self.by_chain.retain(|_, number| self.by_number.contains_key(number));
     }
 }
 
-/// A server's side. Invariant: a client counts only while a handshake would accept its certificate.
+/// A server's side. Invariant: a client counts only while a handshake would accept its certificate,
+/// and only for the term of its proof.
 #[derive(Default)]
 pub struct SidecarsClients {
-    by_chain: HashMap<Vec<u8>, (Peer, BTreeSet<NodeId>)>,
+    by_chain: HashMap<Vec<u8>, (Peer, BTreeMap<NodeId, Term>)>,
     /// The rules under which all of them have passed since the last tick.
     checked: Option<RulesVersion>,
     /// The sidecars that have been asked for their clients since the last tick.
@@ -119,16 +131,24 @@ impl SidecarsClients {
         [Role::Proxy, Role::Replica].iter().find(|&&it| cx.membership.has_role(cx.me, it))?;
         let introduction = Introduction::decode(bytes)?;
         let known = self.by_chain.get(&introduction.chain());
-        if known.is_some_and(|(_, sidecars)| sidecars.contains(&sidecar)) {
+        let is_known = |(client, terms): &(Peer, BTreeMap<_, Term>)| {
+            terms.get(&sidecar).copied() >= introduction.term_for(client.holder())
+        };
+        if known.is_some_and(is_known) {
             return Some(());
         }
         let mut client = introduction.client_of(&cx.membership.nodes.get(&sidecar)?.name)?;
+        let (format, now) = (cx.membership.format, SystemTime::now());
+        let term = introduction.term_for(client.holder()).filter(|it| it.can_begin(format, now))?;
         if known.is_none() {
-            client.check(tls, SystemTime::now()).ok()?;
+            client.check(tls, now).ok()?;
         }
-        cx.introduced.as_mut()?.add(sidecar, client.holder().clone().into_credentials());
+        let introduced = cx.introduced.as_mut()?;
         let entry = self.by_chain.entry(introduction.chain());
-        entry.or_insert((client, BTreeSet::new())).1.insert(sidecar);
+        let (client, terms) = entry.or_insert((client, BTreeMap::new()));
+        if terms.insert(sidecar, term).is_none() {
+            introduced.add(sidecar, client.holder().clone().into_credentials());
+        }
         Some(())
     }
 
@@ -160,8 +180,12 @@ impl SidecarsClients {
                 true => client.check(tls, now),
                 false => client.check_name(tls),
             };
-            let has_ended = |it: &NodeId| outcome.is_err() || !cx.membership.nodes.contains_key(it);
-            for sidecar in sidecars.extract_if(.., has_ended) {
+            let has_ended = |sidecar: &NodeId, term: &mut Term| {
+                outcome.is_err()
+                    || !cx.membership.nodes.contains_key(sidecar)
+                    || term.has_ended(cx.membership.format, now)
+            };
+            for (sidecar, _) in sidecars.extract_if(.., has_ended) {
                 introduced.remove(sidecar, &client.holder().clone().into_credentials());
             }
             !sidecars.is_empty()

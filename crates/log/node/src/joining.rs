@@ -143,6 +143,7 @@ async fn ask_around(
     let wait = if is_first { patience * 3 } else { JOIN_WAIT };
     loop {
         let answer = tokio::time::timeout(wait, admin::membership(&cluster)).await;
+        let is_refused = matches!(&answer, Ok(Err(error)) if error.is_removal());
         let answer = match answer {
             Ok(Err(error)) if error.is_mismatch() => return Err(NodeError::Mismatch(error)),
             answer => answer.ok().and_then(Result::ok),
@@ -152,10 +153,10 @@ async fn ask_around(
                 return Err(NodeError::Outdated(found.format));
             }
             Some(found) if found.id_of(name).is_some() => return Ok(found),
-            Some(_) if is_first => NodeError::Removed,
-            Some(_) => NodeError::NotAMember,
-            None if is_first => return Ok(config.membership()),
-            None => NodeError::NobodyToAsk,
+            None if !is_refused && is_first => return Ok(config.membership()),
+            None if !is_refused => NodeError::NobodyToAsk,
+            _ if is_first => NodeError::Removed,
+            _ => NodeError::NotAMember,
         };
         if Instant::now() >= deadline {
             return Err(failure(name.into()));

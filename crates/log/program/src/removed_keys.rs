@@ -7,8 +7,10 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures_util::future::join_all;
 use gridlog_cluster::{Config, certificates};
-use gridlog_log_client::{Cluster, admin};
+use gridlog_log_client::Cluster;
+use gridlog_log_client::admin::{self, NodeReport, Survey};
 use gridlog_protocol::Member;
+use gridlog_protocol::wire::status::RevokedNames;
 use gridlog_transport::tls::{self, Kind, TlsFiles};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
@@ -44,8 +46,8 @@ pub async fn revoke(removed: &[Member], cluster: &Cluster, config: &Config) {
     }
     if !revoked.is_empty() {
         eprintln!("revoked {} in {}", some_of(&revoked), tls.dir.join("ca.pem").display());
-        if let Some(hosts) = hosts_with_other_lists(config).await.ok().filter(|it| !it.is_empty()) {
-            eprintln!("these hosts have another ca.pem, or do not answer: {}", some_of(&hosts));
+        if let Ok(survey) = survey_once_informed(config).await {
+            compare_lists(&survey);
         }
         eprintln!(
             "a key works until every node, gateway and client has this file, so copy it to all"
@@ -76,17 +78,37 @@ pub fn revoke_node(folder: &Path, name: &str, caller: &str) -> anyhow::Result<()
 }
 
 /// Nodes that read the caller's own file get a moment to take it up.
-async fn hosts_with_other_lists(config: &Config) -> anyhow::Result<Vec<String>> {
+async fn survey_once_informed(config: &Config) -> anyhow::Result<Survey> {
     let (cluster, deadline) = (Cluster::new(config)?, Instant::now() + 2 * tls::READING_PERIOD);
     loop {
         let survey = admin::status(&cluster).await?;
-        let has_list = survey.up().filter(|(.., status)| status.process.revoked == survey.revoked);
-        let informed = BTreeSet::from_iter(has_list.map(|(id, ..)| id));
-        if informed.len() == survey.up().count() || Instant::now() >= deadline {
-            let others = survey.membership.nodes.iter().filter(|(id, _)| !informed.contains(id));
-            let hosts = BTreeSet::from_iter(others.map(|(_, member)| member.host().to_owned()));
-            return Ok(Vec::from_iter(hosts));
+        let are_informed = survey.up().all(|(.., status)| status.process.revoked == survey.revoked);
+        if are_informed || Instant::now() >= deadline {
+            return Ok(survey);
         }
         sleep(POLL).await;
+    }
+}
+
+fn compare_lists(survey: &Survey) {
+    let list = |node: &NodeReport| node.status.as_ref().ok().map(|it| it.process.revoked);
+    let others = || survey.nodes.values().filter(|it| list(it) != Some(survey.revoked));
+    let hosts = |nodes: Vec<&NodeReport>| {
+        Vec::from_iter(BTreeSet::from_iter(nodes.iter().map(|it| it.member.host().to_owned())))
+    };
+    let differing = hosts(others().collect());
+    if !differing.is_empty() {
+        eprintln!("these hosts have another ca.pem, or do not answer: {}", some_of(&differing));
+    }
+    // Another list of at least the same length has a line of its own.
+    let length = |names: RevokedNames| names.list().map(|it| it.count);
+    let has_more = |node: &&NodeReport| list(node).and_then(length) >= length(survey.revoked);
+    let ahead = hosts(others().filter(has_more).collect());
+    if !ahead.is_empty() {
+        eprintln!(
+            "warning: the ca.pem of {} has `revoked:` or `granted:` lines that yours lacks. Add those \
+             to yours first",
+            some_of(&ahead)
+        );
     }
 }

@@ -51,6 +51,37 @@ pub enum Rights {
     Member,
     /// May also use every volume and see samples of requests. A leader node runs the planner.
     Planner,
+    /// What the key of a node that has been removed has, on a connection that it opened before.
+    Removed,
+    /// What a revoked name has left. It may only ask for the membership.
+    Revoked,
+}
+
+/// The most that each principal may still do, if `ca.pem` has revoked its name or taken volumes from it.
+/// This holds whichever key speaks for the principal, since a gateway or a sidecar may lack that file.
+///
+/// Hosts' files differ, so it is applied only before a request is logged, and never while one executes.
+#[derive(Debug, Default)]
+pub struct Withdrawn(foldhash::HashMap<Principal, Rights>);
+
+impl Withdrawn {
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether the rights that `principal` has left pass the test `may`.
+    #[inline]
+    pub(crate) fn allows(&self, principal: Principal, may: impl FnOnce(&Rights) -> bool) -> bool {
+        self.0.get(&principal).is_none_or(may)
+    }
+}
+
+/// Of two entries for one principal, the later counts.
+impl FromIterator<Credentials> for Withdrawn {
+    fn from_iter<T: IntoIterator<Item = Credentials>>(left: T) -> Withdrawn {
+        Withdrawn(left.into_iter().map(|it| (it.principal, it.rights)).collect())
+    }
 }
 
 impl Credentials {
@@ -67,6 +98,7 @@ impl Rights {
         match membership.id_of(name) {
             Some(node) if membership.has_role(node, Role::Leader) => Rights::Planner,
             Some(_) => Rights::Member,
+            None if membership.is_former_name(name) => Rights::Removed,
             None => self,
         }
     }
@@ -90,6 +122,7 @@ impl Rights {
             Rights::Admin | Rights::Gateway | Rights::Planner => true,
             Rights::AllVolumes | Rights::Volumes(_) => true,
             Rights::ReadOnly(_) | Rights::Backup | Rights::Node(_) | Rights::Member => false,
+            Rights::Removed | Rights::Revoked => false,
         }
     }
 
@@ -118,7 +151,8 @@ impl Rights {
             | Request::Renew { .. }
             | Request::ConfirmSession { .. }
             | Request::CloseSession { .. } => self.include_sessions(),
-            Request::Hello { .. } | Request::Attach { .. } | Request::Membership { .. } => true,
+            Request::Hello { .. } | Request::Attach { .. } => true,
+            Request::Membership { .. } => *self != Rights::Removed,
             Request::Retired { .. } => false,
         }
     }
@@ -140,7 +174,7 @@ impl Rights {
                 matches!(route, Route::One(_))
                     && matches!(feed::Question::decode(bytes), Some(feed::Question::Now))
             }
-            Rights::Node(_) | Rights::Member => false,
+            Rights::Node(_) | Rights::Member | Rights::Removed | Rights::Revoked => false,
         }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::access::{Credentials, Gate, Rights};
+use crate::access::{Credentials, Gate, Rights, Withdrawn};
 use crate::wire::part::PartQuery;
 use crate::wire::record::Record;
 use crate::wire::value::Query;
@@ -54,6 +54,8 @@ impl Introduced {
 pub struct Confinement<'a> {
     /// `None` if the sender may ask for anything.
     clients: Option<&'a BTreeMap<Principal, Vec<Rights>>>,
+    /// `None` if it is empty, or if the sender is a server, which applies its own.
+    withdrawn: Option<&'a Withdrawn>,
     pub membership: &'a Membership,
     gate: Gate,
     has_denied: bool,
@@ -82,6 +84,10 @@ impl Confinement<'_> {
 
     #[inline]
     fn has_client(&mut self, principal: Principal, may: impl Fn(&Rights) -> bool) -> bool {
+        // No introduction would help, so the sidecar is not asked for any.
+        if self.withdrawn.is_some_and(|it| !it.allows(principal, &may)) {
+            return false;
+        }
         let Some(clients) = self.clients else { return true };
         let is_permitted = clients.get(&principal).into_iter().flatten().any(|it| match it {
             Rights::Node(_) => may(&it.clone().under(self.membership)),
@@ -93,7 +99,7 @@ impl Confinement<'_> {
 
     /// Those of the encoded queries that it may send.
     pub(crate) fn screen(&mut self, queries: Bytes) -> Bytes {
-        let is_free = self.clients.is_none();
+        let is_free = self.clients.is_none() && self.withdrawn.is_none();
         let each = || Record::each(&queries).filter_map(Record::query);
         let mut passes = |it: &Query| {
             let query = PartQuery::decode(it.bytes).map_or(it.bytes, |part| part.query);
@@ -132,8 +138,10 @@ impl Context {
         judge: impl FnOnce(&mut Confinement) -> T,
     ) -> T {
         let (clients, gate) = (self.only_clients_of(sender), self.gate());
-        let mut rules =
-            Confinement { clients, membership: &self.membership, gate, has_denied: false };
+        let membership = &*self.membership;
+        let is_server = || membership.nodes.get(&sender).is_some_and(Member::is_trusted);
+        let withdrawn = Some(&self.withdrawn).filter(|it| !it.is_empty() && !is_server());
+        let mut rules = Confinement { clients, withdrawn, membership, gate, has_denied: false };
         let outcome = judge(&mut rules);
         if rules.has_denied {
             self.note(Note::MessagesDenied);

@@ -77,6 +77,8 @@ pub struct Context {
     pub requests: crate::RequestCounters,
     /// The driver keeps it, if it uses TLS.
     pub introduced: Option<Introduced>,
+    /// The driver replaces it whenever `ca.pem` changes.
+    pub withdrawn: crate::access::Withdrawn,
     pub beat: crate::Beat,
     /// Whether a command only keeps a lease or the like alive. A [lagging shard](crate::lagging_shard) never refuses one.
     pub is_renewal: fn(&[u8]) -> bool,
@@ -136,6 +138,7 @@ impl Context {
             audit_trail: Default::default(),
             requests: Default::default(),
             introduced: None,
+            withdrawn: Default::default(),
             beat: Default::default(),
             is_renewal: |_| false,
             gate: NO_VOLUMES,

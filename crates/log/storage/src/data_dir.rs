@@ -7,6 +7,7 @@ use gridlog_protocol::{
     BackupPlaces, ClusterId, Draft, Formats, GenesisHash, LogFormat, MachineId, MachineMismatch,
     Membership, OtherDraft,
 };
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{BadFrame, Format};
@@ -23,6 +24,8 @@ const FIRST_MEMBERSHIP_FILE: &str = "first-membership";
 const MEMBERSHIP: Format = Format { kind: *b"members ", version: 3 };
 const PLACES_FILE: &str = "backup-places";
 const PLACES: Format = Format { kind: *b"places  ", version: 1 };
+const REVOCATIONS_FILE: &str = "revocations";
+const REVOCATIONS: Format = Format { kind: *b"revoked ", version: 1 };
 const LOCATION_FILE: &str = "location";
 const LOCATION: Format = Format { kind: *b"location", version: 1 };
 const CARDS_FILE: &str = "cards";
@@ -310,6 +313,20 @@ impl DataDir {
 
     pub fn save_backup_places(&self, places: &BackupPlaces) -> io::Result<()> {
         self.fs.replace_file(PLACES_FILE, &PLACES.encode(places))
+    }
+
+    /// What the node has kept of the lines in its `ca.pem`. If that is damaged, the file's own still apply.
+    pub fn revocations<T: DeserializeOwned + Default>(&self) -> io::Result<T> {
+        let Some(file) = self.read(REVOCATIONS_FILE)? else { return Ok(T::default()) };
+        let warn = |error: &BadFrame| tracing::warn!(%error, "ignoring the saved revocations");
+        match REVOCATIONS.decode(&file) {
+            Err(later @ BadFrame::UnknownVersion { .. }) => Err(later.into()),
+            decoded => Ok(decoded.inspect_err(warn).unwrap_or_default()),
+        }
+    }
+
+    pub fn save_revocations(&self, revocations: &impl Serialize) -> io::Result<()> {
+        self.fs.replace_file(REVOCATIONS_FILE, &REVOCATIONS.encode(revocations))
     }
 
     /// Where this folder was when its acceptor last voted, unless that is not recorded or is damaged.

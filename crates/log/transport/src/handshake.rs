@@ -118,6 +118,8 @@ pub enum Rejection {
     OtherMachine(MachineMismatch),
     #[error("the node's log begins from another state: {}", GenesisHash::ADVICE)]
     OtherGenesis,
+    #[error("denied: this is the key of a node that has been removed from the cluster")]
+    Removed,
 }
 
 /// Why a connection's bytes cannot be used.

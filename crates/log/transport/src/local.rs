@@ -8,7 +8,7 @@
 //! encryption after that, provided that the kernel connects them directly and not through a relay:
 //!
 //! 1. The client sends the [`ListenerProcess`]: the process that its kernel says is listening. If the
-//!    two have agreed on [`SIGNS_NAME`](crate::tls::SIGNS_NAME), its signature follows.
+//!    two have agreed on an ALPN name, its [signature](crate::tls::sign_name) follows.
 //! 2. The sidecar answers with a [`Verdict`]. If it is that process, both sides go on without TLS.
 //!    If the client is on another machine, something relays it, and the sidecar hangs up instead.
 //!

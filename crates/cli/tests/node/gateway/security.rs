@@ -329,3 +329,31 @@ async fn a_denied_write_gets_no_advice_about_the_paths_of_another_tenant() {
     assert!(is_advised("certs/admin", "/rival/own").await);
     assert!(!is_advised("certs/shop", "/rival/guess").await);
 }
+
+#[tokio::test]
+async fn nodes_deny_a_volume_that_was_taken_although_the_gateway_lacks_the_line() {
+    let site = Site::serving(&Layout { tls: true, ..small() }).await;
+    for words in ["certs gateway", "certs client shop --all-volumes", "mkdir /kept", "mkdir /taken"]
+    {
+        site.run(words);
+    }
+    let (mut config, path) = (site.patient_config(), site.dir.path().join("gateway.toml"));
+    config.tls.as_mut().unwrap().dir = site.copy_key("gateway");
+    config.save(&path).unwrap();
+    let gateway =
+        Gateway::spawn(site.command("gateway --listen 127.0.0.1:0").env("GRIDLOG_CONFIG", path));
+    let mut files = gateway.files_as(&site, Some("certs/shop"));
+    files.create(request!(CreateRequest, "/taken/a")).await.unwrap();
+
+    site.run("certs client shop --volume kept --force");
+    eventually(|| site.command("health").output().unwrap().status.success());
+    assert_eq!(error(files.stat(request!(StatRequest, "/taken/a")).await), "denied");
+    assert_eq!(error(files.create(request!(CreateRequest, "/taken/b")).await), "denied");
+    let mut watch = files.watch(request!(WatchRequest, "/kept")).await.unwrap().into_inner();
+    files.create(request!(CreateRequest, "/kept/a")).await.unwrap();
+    while watch.message().await.unwrap().unwrap().changes.is_empty() {}
+
+    site.run("certs client shop --all-volumes --force");
+    eventually(|| site.command("health").output().unwrap().status.success());
+    files.stat(request!(StatRequest, "/taken/a")).await.unwrap();
+}

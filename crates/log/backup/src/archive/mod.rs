@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  PLACE/CLUSTER-LOG/            one timeline, since a restored cluster uses slot numbers again
-//!    journal/SHARD/LAST-FIRST-…  a compressed segment of one shard's journal
+//!    journal/SHARD/LAST-FIRST-…  a segment of one shard's journal
 //!    bases/SHARD-SLOT-ID/        the manifest of a backup of one shard, whose parts are in parts/ID/
 //!    epochs/EPOCH-ID/            the manifest of a backup of no shard, which records one membership
 //! ```

@@ -79,6 +79,11 @@ impl Error {
         )
     }
 
+    /// Whether the caller has shown the key of a node that the callee knows to have been removed.
+    pub fn is_removal(&self) -> bool {
+        matches!(self, Error::Wire(WireError::Rejected(Rejection::Removed)))
+    }
+
     pub fn denied() -> Error {
         Error::Refused("denied: this takes an operator's certificate".into())
     }
@@ -107,7 +112,7 @@ pub async fn membership(cluster: &ClusterWith<impl Routes>) -> Result<Arc<Member
     while let Some(answer) = answers.next().await {
         match answer {
             Ok(()) => return directory.membership().ok_or(Error::Unexpected),
-            Err(error) if error.is_mismatch() => failure = error,
+            Err(error) if error.is_mismatch() || error.is_removal() => failure = error,
             Err(_) => {}
         }
     }

@@ -29,6 +29,8 @@ pub struct Survey {
     pub nodes: BTreeMap<NodeId, NodeReport>,
     /// The names that the asker's own `ca.pem` revokes.
     pub revoked: RevokedNames,
+    /// The removed nodes that it does not revoke, if the asker uses TLS.
+    pub unrevoked: Vec<String>,
     /// The `seeds` in the asker's file at which no server of this membership listens, if it uses TLS.
     pub stray_seeds: Vec<String>,
     /// The first membership, as the asker's file has it.
@@ -69,7 +71,9 @@ pub async fn status_in_turns(
         None => membership(cluster).await?,
     };
     let mut survey = Survey::take(cluster, known, at_once).await;
-    let is_refused = |node: &NodeReport| matches!(node.status, Err(Error::Refused(_)));
+    let is_refused = |node: &NodeReport| {
+        node.status.as_ref().is_err_and(|it| matches!(it, Error::Refused(_)) || it.is_removal())
+    };
     if survey.up().next().is_none() && survey.nodes.values().any(is_refused) {
         return Err(Error::denied());
     }
@@ -150,7 +154,10 @@ impl Survey {
             .await;
         let revoked = cluster.revoked().map(Revoked::in_file).unwrap_or_default();
         let stray_seeds = stray_seeds(cluster, of).await;
-        Survey { membership, nodes, revoked, stray_seeds, first: cluster.listed_first.clone() }
+        let is_unrevoked = |name: &String| cluster.revoked().is_some_and(|it| !it.contains(name));
+        let unrevoked = of.removed_names().filter(is_unrevoked).collect();
+        let first = cluster.listed_first.clone();
+        Survey { membership, nodes, revoked, unrevoked, stray_seeds, first }
     }
 
     /// The nodes to which the asker's file gives another zone than the log does, each with that zone.

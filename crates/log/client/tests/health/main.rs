@@ -44,6 +44,7 @@ impl Reports {
             nodes,
             membership: membership.into(),
             revoked: Default::default(),
+            unrevoked: Vec::new(),
             stray_seeds: Vec::new(),
             first: None,
         })

@@ -29,7 +29,7 @@ pub struct Args {
     /// How long a certificate is good for
     #[arg(long, global = true, value_name = "N", default_value_t = DEFAULT_DAYS, value_parser = clap::value_parser!(u32).range(1..))]
     days: u32,
-    /// Overwrite the key of a holder that has one. The old certificate stays good until it expires or its name is revoked, unless it has a volume that the new one lacks. With `revoke`: take a name that has no file here
+    /// Overwrite the key of a holder that has one. The old certificate stays good until it expires or its name is revoked, unless it has a volume that the new one lacks, also if its file is no longer here. With `revoke`: take a name that has no file here
     #[arg(long, global = true)]
     force: bool,
 }
@@ -162,8 +162,10 @@ fn issue(folder: &Path, holder: Holder, lifetime: Duration, force: bool) -> anyh
     ensure!(!tls::revoked_in(folder)?.contains(&holder.name), TlsError::Revoked(holder.name));
     let clashes =
         |other: &Holder| other.name == holder.name && other.principal() != holder.principal();
+    let titles = certificates::titles_issued_to(folder, &holder.name);
+    let is_other_kind = |title: &String| title != certificates::title(&holder.kind);
     ensure!(
-        !authority.holders()?.iter().any(clashes),
+        !authority.holders()?.iter().any(clashes) && !titles.iter().any(is_other_kind),
         "{} already has a certificate of another kind; choose another name",
         holder.name
     );
@@ -176,12 +178,22 @@ fn issue(folder: &Path, holder: Holder, lifetime: Duration, force: bool) -> anyh
     );
     authority.check(&holder)?;
     let former = tls::holder_in(&files.identity);
-    if tls::record_grant(folder, &holder, former.as_ref())? {
+    let is_known = former.is_some() || !titles.is_empty();
+    ensure!(
+        is_known || !force || !matches!(holder.kind, Kind::Reader(_)),
+        "this folder does not show that the former key of {0} is read-only, and one that can write \
+         would stay good. Give the holder a new name and revoke {0}, or leave out --force if {0} is new",
+        holder.name
+    );
+    if tls::record_grant(folder, &holder, force || is_known)? {
         let steps = match (former.as_ref().and_then(|it| it.kind.grant()), holder.kind.grant()) {
-            (Some(old), Some(new)) if old.covers(new) => {
+            (Some(old), Some(new)) if !old.covers(new) => {
+                "Copy ca.pem to every node and gateway, and then give the holder its new file"
+            }
+            (Some(_), _) => {
                 "Give the holder its new file, and then copy ca.pem to every node and gateway"
             }
-            _ => "Copy ca.pem to every node and gateway, and then give the holder its new file",
+            (None, _) => "Give the holder its new file, and copy ca.pem to every node and gateway",
         };
         let (file, name) = (files.authorities.display(), &holder.name);
         eprintln!("{file} now ends every certificate of {name} that has another volume. {steps}");

@@ -142,7 +142,8 @@ mod tests {
         let (nodes, revoked, stray_seeds) = (nodes.collect(), Default::default(), Vec::new());
         let mut next =
             Membership { format: Formats::SERVED.oldest, ..Membership::clone(&membership) };
-        let survey = Survey { membership, nodes, revoked, stray_seeds, first: None };
+        let survey =
+            Survey { membership, nodes, revoked, unrevoked: Vec::new(), stray_seeds, first: None };
         raise(&mut next, &survey, &drafts.into_iter().flatten().collect())
             .map(|()| next.format)
             .map_err(|it| it.to_string())

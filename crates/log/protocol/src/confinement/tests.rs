@@ -143,3 +143,19 @@ fn a_read_only_client_lends_its_sidecar_only_reads_and_a_backup_key_lends_none()
     assert_eq!(cx.confine(SIDECAR, |it| rebuild(&sent, it)), Some(only_read.seal(|_| NodeId(1))));
     assert_eq!(cx.confine(SIDECAR, |it| it.screen(queries(&ALL))), queries(&own));
 }
+
+/// The sidecar and its gateway may both lack the line in `ca.pem`.
+#[test]
+fn a_gateway_lends_its_sidecar_nothing_that_has_been_withdrawn() {
+    let mut cx = server();
+    let gateway = Credentials { principal: Principal(8), rights: Rights::Gateway };
+    cx.introduced.as_mut().unwrap().add(SIDECAR, gateway);
+    let revoked = Credentials { principal: BANK, rights: Rights::Revoked };
+    cx.withdrawn = [revoked, shop("shop")].into_iter().collect();
+
+    let (sent, own) = (batch(&cx, &ALL, &[BANK, SHOP]), [(SHOP, "shop")]);
+    assert_eq!(cx.confine(SIDECAR, |it| rebuild(&sent, it)), Some(batch(&cx, &own, &[SHOP])));
+    assert_eq!(cx.confine(SIDECAR, |it| it.screen(queries(&ALL))), queries(&own));
+    cx.withdrawn = Withdrawn::default();
+    assert_passes(&mut cx, &ALL, &[BANK, SHOP]);
+}

@@ -36,11 +36,6 @@ impl<R: ReplicaRole> Host<R> {
         self.batcher.iter_mut().for_each(|batcher| batcher.detach(conn));
     }
 
-    /// From now on, denies what a gateway asks on behalf of these tenants. The gateway may not know yet.
-    pub fn on_revoked(&mut self, tenants: impl IntoIterator<Item = Principal>) {
-        self.revoked.extend(tenants);
-    }
-
     /// Asks for the memory that this connection's next request will need.
     #[inline]
     pub fn expect_requests(&self, conn: ConnId) {
@@ -149,12 +144,8 @@ impl<R: ReplicaRole> Host<R> {
     /// Whether the request is permitted. If it is not, the client is told so.
     #[inline]
     fn authorize(&mut self, sender: &Sender, rights: &Rights, request: &Request<'_>) -> bool {
-        let is_revoked = self.revoked.contains(&sender.principal);
-        let is_permitted = if is_revoked {
-            request.needs_no_rights()
-        } else {
-            rights.permit(request, self.cx.gate())
-        };
+        let permits = |rights: &Rights| rights.permit(request, self.cx.gate());
+        let is_permitted = self.cx.withdrawn.allows(sender.principal, permits) && permits(rights);
         if !is_permitted {
             self.cx.note(Note::RequestsDenied);
             self.refuse(sender.conn, request, Refusal::Denied);

@@ -80,6 +80,8 @@ pub enum RevokedNames {
     Listed(ListSummary),
     /// The file is refused because of this line, which counts from 1.
     RefusedAt(u32),
+    /// The file lacks a revocation or a grant that an earlier file had, and that the process still applies.
+    Incomplete,
 }
 
 /// Stands for a list of revoked names without showing them. A longer list is the greater.
@@ -94,7 +96,7 @@ impl RevokedNames {
     pub fn list(self) -> Option<ListSummary> {
         match self {
             RevokedNames::Listed(list) => Some(list),
-            RevokedNames::RefusedAt(_) => None,
+            RevokedNames::RefusedAt(_) | RevokedNames::Incomplete => None,
         }
     }
 }
@@ -107,11 +109,13 @@ impl Default for RevokedNames {
 
 /// Release 0.3 reads every node's status, and knows only lists. So a refused file travels as an empty
 /// list with its line for a hash, which that release takes for a list that differs from every other.
+/// An incomplete file travels in the same way, with a line that no file has.
 impl From<RevokedNames> for ListSummary {
     fn from(names: RevokedNames) -> ListSummary {
         match names {
             RevokedNames::Listed(list) => list,
             RevokedNames::RefusedAt(line) => ListSummary { count: 0, hash: line },
+            RevokedNames::Incomplete => ListSummary { count: 0, hash: u32::MAX },
         }
     }
 }
@@ -119,6 +123,7 @@ impl From<RevokedNames> for ListSummary {
 impl From<ListSummary> for RevokedNames {
     fn from(sent: ListSummary) -> RevokedNames {
         match sent {
+            ListSummary { count: 0, hash: u32::MAX } => RevokedNames::Incomplete,
             ListSummary { count: 0, hash: line @ 1.. } => RevokedNames::RefusedAt(line),
             list => RevokedNames::Listed(list),
         }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use super::Endpoint;
 use super::connection::Key;
 use super::hangup::Hangup;
-use crate::tls::{RulesVersion, VERIFICATIONS_PER_ROUND};
+use crate::tls::{Holder, Kind, RulesVersion, VERIFICATIONS_PER_ROUND};
 
 /// All open connections have passed under `rules`, and none needs another check before `due`.
 #[derive(Default)]
@@ -28,6 +28,11 @@ impl Endpoint {
             self.last_check.repeat_by(peer.expiry());
         }
         Ok(())
+    }
+
+    /// A removed node's key is refused as a client's. On a link it is only told of the removal.
+    pub(super) fn is_removed(&self, holder: &Holder) -> bool {
+        holder.kind == Kind::Node && self.removed_names.contains(&holder.name)
     }
 
     pub(super) fn close_withdrawn(&mut self) {

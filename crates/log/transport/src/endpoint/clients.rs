@@ -71,6 +71,9 @@ impl Endpoint {
         if self.tls.is_some() && holder.is_none() {
             return Err(Hangup::Refused(Rejection::WrongCertificate));
         }
+        if holder.as_ref().is_some_and(|it| self.is_removed(it)) {
+            return Err(Hangup::Refused(Rejection::Removed));
+        }
         let tenant = holder.as_ref().map(Holder::principal).unwrap_or_default();
         if self.is_full() || self.clients.len() >= self.limits.clients {
             // Two more, or tenants with equal shares would take turns at evicting each other.

@@ -152,7 +152,7 @@ impl Endpoint {
         if *ending {
             return Err(io::Error::from(ErrorKind::UnexpectedEof).into());
         }
-        Ok(stream.accept_tls(tls)?)
+        Ok(stream.accept_tls(tls, self.format)?)
     }
 
     /// Reads a stranger's greeting, and returns the bytes that follow it.

@@ -3,13 +3,15 @@
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::sync::{Arc, OnceLock};
 
+use gridlog_protocol::LogFormat;
+
 use super::hangup::Hangup;
 use super::io_threads::Delegated;
 use super::mailboxes::Local;
 use super::outbox::Outbox;
 use super::socket::Socket;
 use crate::local::Verdict;
-use crate::tls::{Holder, Introduction, Peer, SIGNS_NAME, Signature, Tls};
+use crate::tls::{Holder, Introduction, Peer, Signature, Tls};
 
 /// Enough that one write carries a good-sized batch.
 pub const LINK_TLS_BUFFER_BYTES: usize = 256 << 10;
@@ -50,9 +52,11 @@ impl Stream {
     }
 
     /// Starts TLS as the side that was called.
-    pub fn accept_tls(&mut self, tls: &Tls) -> Result<(), rustls::Error> {
+    pub fn accept_tls(&mut self, tls: &Tls, format: LogFormat) -> Result<(), rustls::Error> {
         let config = match self.socket.is_local() {
-            true => tls.local_server_config(self.signature.insert(Arc::default()).clone())?,
+            true => {
+                tls.local_server_config(self.signature.insert(Arc::default()).clone(), format)?
+            }
             false => tls.server_config(),
         };
         rustls::ServerConnection::new(config).map(|session| self.start_tls(session))
@@ -93,7 +97,7 @@ impl Stream {
 
     /// Whether a signature of the sidecar's name follows those bytes.
     pub fn awaits_signature(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.alpn_protocol() == Some(SIGNS_NAME))
+        self.tls.as_ref().is_some_and(|tls| tls.alpn_protocol().is_some())
     }
 
     pub fn set_signature(&mut self, signature: Signature) {

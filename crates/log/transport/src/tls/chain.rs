@@ -10,6 +10,9 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::ParsedExtension;
+use x509_parser::oid_registry::OID_SIG_ED25519;
+
+use super::Fault;
 
 /// The certificates of a `ca.pem`, in their order.
 pub struct Authorities(Vec<CertificateDer<'static>>);
@@ -55,4 +58,19 @@ pub fn key_identifier<'a>(certificate: &X509Certificate<'a>) -> Option<&'a [u8]>
 
 pub fn expiry(certificate: &X509Certificate<'_>) -> SystemTime {
     certificate.validity().not_after.to_datetime().into()
+}
+
+/// Fails for a gateway's certificates that the Go or the Python client would refuse in the handshake,
+/// where neither could say why.
+pub fn check_for_grpc(chain: &[CertificateDer<'_>]) -> Result<(), Fault> {
+    for (index, certificate) in chain.iter().enumerate() {
+        let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
+        if certificate.raw_serial().first().is_some_and(|&it| it >= 0x80) {
+            return Err("it has a negative serial number, which Go refuses in a server".into());
+        }
+        if index == 0 && certificate.public_key().algorithm.algorithm == OID_SIG_ED25519 {
+            return Err("it has an Ed25519 key, which Python's gRPC refuses in a server".into());
+        }
+    }
+    Ok(())
 }

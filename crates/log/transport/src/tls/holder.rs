@@ -14,6 +14,7 @@ use gridlog_protocol::Principal;
 use gridlog_protocol::access::{Credentials, Rights};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 pub(super) const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
@@ -50,7 +51,7 @@ impl Kind {
 }
 
 /// The volumes that a client may use.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
     All,
     Only(BTreeSet<String>),

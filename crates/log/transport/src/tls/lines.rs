@@ -10,6 +10,7 @@ const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
 const END: &str = "-----END CERTIFICATE-----";
 /// How the lines begin with which `openssl` describes a certificate. Indented ones may follow.
 const DESCRIPTIONS: [&str; 4] = ["Certificate:", "Bag Attributes", "subject=", "issuer="];
+const COMMENT_MARKS: [char; 2] = ['#', ';'];
 const QUOTES: [char; 4] = ['"', '\'', '“', '”'];
 
 /// A line that may not do what it was typed for.
@@ -72,7 +73,7 @@ fn is_list_of_names(text: &str) -> bool {
 }
 
 /// Whether `word` looks like a name, and not like a file or a piece of a sentence.
-fn is_plain(word: &str) -> bool {
+pub(super) fn is_plain(word: &str) -> bool {
     word.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it))
         && !word.ends_with('.')
         && !word.ends_with(".pem")
@@ -85,8 +86,46 @@ fn unquoted(word: &str) -> Option<&str> {
 
 /// The words between commas, up to any comment.
 fn listed(text: &str) -> impl Iterator<Item = &str> {
-    let list = text.split(['#', ';']).next().unwrap_or_default();
-    list.split(',').map(str::trim).filter(|word| !word.is_empty())
+    before_comment(text).split(',').map(str::trim).filter(|word| !word.is_empty())
+}
+
+fn before_comment(text: &str) -> &str {
+    text.split(COMMENT_MARKS).next().unwrap_or_default()
+}
+
+/// A name or a volume on a `granted:` line.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Word<'a> {
+    /// It is meant as it stands.
+    Quoted(&'a str),
+    /// It may be percent-encoded.
+    Bare(&'a str),
+}
+
+/// The words of each `granted:` line. Spaces or commas separate them, and quotes and comments are as on
+/// a `revoked:` line.
+pub(super) fn granted_words(pem: &str) -> impl Iterator<Item = Vec<Word<'_>>> {
+    let is_separator = |it: char| it.is_whitespace() || it == ',';
+    labelled(pem, GRANTED).map(move |mut rest| {
+        Vec::from_iter(std::iter::from_fn(|| {
+            rest = rest.trim_start_matches(is_separator);
+            if let Some((word, after)) =
+                rest.strip_prefix(QUOTES).and_then(|it| it.split_once(QUOTES))
+            {
+                rest = after;
+                return Some(Word::Quoted(word));
+            }
+            let word =
+                before_comment(rest).split(is_separator).next().filter(|it| !it.is_empty())?;
+            rest = &rest[word.len()..];
+            Some(Word::Bare(word))
+        }))
+    })
+}
+
+/// Whether a revoked name is a single one, and not the whole text of a line with a list, quotes or a comment.
+pub(super) fn is_single_name(name: &str) -> bool {
+    !name.contains(QUOTES) && listed(name).eq([name])
 }
 
 fn after_label<'a>(line: &'a str, label: &str) -> Option<&'a str> {

@@ -12,6 +12,7 @@ mod lines;
 mod peer;
 mod revocation;
 mod signer;
+mod withdrawals;
 
 use std::collections::BTreeSet;
 use std::io::Read;
@@ -24,14 +25,13 @@ use std::{fmt, io, thread};
 pub use authority::{Authority, holder_in};
 use callees::Shunned;
 pub use callers::{Caller, Callers};
-use grants::Grants;
-pub use grants::record_grant;
+pub use grants::{TypedGrant, record_grant, typed_grants_in};
 pub use holder::{Grant, Holder, Kind};
-pub use introduction::{Introduction, SIGNS_NAME, Signature, sign_name};
+pub use introduction::{Introduction, PROOF_PERIOD, Signature, Term, sign_name};
 pub use lines::BadLine;
 pub use peer::{Peer, RulesVersion, VERIFICATIONS_PER_ROUND};
-pub use revocation::{Revoked, revoke, revoked_along_with, revoked_in, revoked_unquoted_in};
 use revocation::{Rules, Unrevoked};
+pub use revocation::{revoke, revoked_along_with, revoked_in, revoked_unquoted_in};
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
@@ -39,6 +39,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+pub use withdrawals::{Revoked, Withdrawals};
 
 /// The DNS name in every node's certificate and in no other. Callers ask for it whatever address
 /// they dial, so a node can move without a new certificate.
@@ -121,6 +122,12 @@ fn read(path: &Path) -> Result<Vec<u8>, TlsError> {
     std::fs::File::open(path)
         .and_then(|file| gridlog_text::decoded(file).read_to_end(&mut pem))
         .map_err(|error| TlsError::Read(path.into(), error))?;
+    // rustls takes spaces after a PEM marker, but no tab.
+    for index in 0..pem.len() {
+        if pem[index] == b'\t' && pem[..index].trim_ascii_end().ends_with(b"-----") {
+            pem[index] = b' ';
+        }
+    }
     Ok(pem)
 }
 
@@ -134,7 +141,7 @@ struct Shared {
     revoked: Arc<Revoked>,
     callers: Arc<Callers>,
     is_followed: Mutex<bool>,
-    /// How often the authorities or the grants in `loaded` have changed.
+    /// How often the authorities or the grants have changed.
     verifier_changes: AtomicUsize,
     /// Likewise for the volumes in the holder's own certificate.
     own_grant_changes: AtomicUsize,
@@ -147,7 +154,6 @@ struct Loaded {
     expiry: SystemTime,
     authority_expiry: Option<SystemTime>,
     authorities: Arc<RootCertStore>,
-    grants: Grants,
     verifier: Arc<dyn ClientCertVerifier>,
     of_servers: Arc<Unrevoked<WebPkiServerVerifier>>,
     client: Arc<ClientConfig>,
@@ -158,7 +164,9 @@ impl Tls {
     pub fn load(files: TlsFiles) -> Result<Tls, TlsError> {
         let (revoked, callers) = (Arc::<Revoked>::default(), Arc::default());
         let pems = [files.read_authorities(&revoked)?, read(&files.identity)?];
-        let loaded = Mutex::new(Loaded::new(&files, pems, SystemTime::now(), &revoked, &callers)?);
+        let loaded = Loaded::new(&files, pems, SystemTime::now(), &revoked, &callers)?;
+        revoked.accept(Withdrawals::of(&loaded.pems[0]));
+        let loaded = Mutex::new(loaded);
         let (is_followed, verifier_changes, own_grant_changes) = Default::default();
         Ok(Tls(Arc::new(Shared {
             files,
@@ -169,6 +177,12 @@ impl Tls {
             verifier_changes,
             own_grant_changes,
         })))
+    }
+
+    /// Goes on refusing what an earlier run has [accepted](Revoked::accepted), whatever the file says now.
+    /// Call it before any connection is made.
+    pub fn recall(&self, saved: Withdrawals) {
+        self.0.revoked.recall(saved);
     }
 
     /// Takes up the files if they have changed, and says whether they had.
@@ -199,8 +213,8 @@ impl Tls {
             ));
         }
         let mut loaded = self.loaded();
-        let is_same = loaded.authorities.roots == renewed.authorities.roots
-            && loaded.grants == renewed.grants;
+        let has_new_grants = revoked.accept(Withdrawals::of(&renewed.pems[0]));
+        let is_same = loaded.authorities.roots == renewed.authorities.roots && !has_new_grants;
         self.0
             .own_grant_changes
             .fetch_add(usize::from(loaded.holder != renewed.holder), Ordering::Release);
@@ -336,6 +350,9 @@ impl Loaded {
         let (leaf, intermediates) = chain.split_first().ok_or("it holds no certificate")?;
         let holder = Holder::of(leaf).ok_or("it does not say what its holder is")?;
         let (_, parsed) = x509_parser::parse_x509_certificate(leaf)?;
+        if holder.kind == Kind::Gateway {
+            chain::check_for_grpc(&chain)?;
+        }
         let expiry = chain::expiry(&parsed);
         let authorities = chain::Authorities::new(&pems.join(&b'\n'));
         let authority_expiry = authorities.above(&parsed).iter().map(chain::expiry).min();
@@ -346,13 +363,7 @@ impl Loaded {
         // Every peer would refuse an expired or foreign certificate, with far less to say.
         verifier.verify_client_cert(leaf, intermediates, unix_time(time))?;
 
-        let grants = Grants::of(&pems[0]);
-        let rules = Rules {
-            revoked: revoked.clone(),
-            grants: grants.clone(),
-            callers: callers.clone(),
-            shunned: None,
-        };
+        let rules = Rules { revoked: revoked.clone(), callers: callers.clone(), shunned: None };
         let verifier = Arc::new(Unrevoked(verifier, rules.clone()));
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -381,7 +392,6 @@ impl Loaded {
             expiry,
             authority_expiry,
             authorities: roots,
-            grants,
             verifier,
             of_servers,
             client,

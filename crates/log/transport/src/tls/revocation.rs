@@ -6,21 +6,17 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
-use gridlog_protocol::wire::status::{ListSummary, RevokedNames};
-use gridlog_protocol::{Principal, codec};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
-use twox_hash::XxHash3_64;
 
 use super::authority::{PUBLIC, replace};
-use super::lines::{self, GRANTED, labelled, revoked_names};
-use super::{Callers, Grant, Grants, Holder, Kind, Shunned, TlsError, read_checked, roots};
+use super::lines::{self, revoked_names};
+use super::{Callers, Holder, Revoked, Shunned, TlsError, read_checked, roots};
 
 /// The names that the `ca.pem` in `folder` revokes.
 pub fn revoked_in(folder: &Path) -> Result<BTreeSet<String>, TlsError> {
@@ -65,65 +61,6 @@ pub(super) fn add_line(
     lock.sync_all().map(|()| true).map_err(|it| TlsError::Write(path, it))
 }
 
-/// The names that a process refuses.
-///
-/// Invariant: it only grows, so an old or damaged `ca.pem` lets nobody back in while the process runs.
-#[derive(Debug, Default)]
-pub struct Revoked {
-    lists: Mutex<Lists>,
-    /// How many names there are. Connections look at this to see whether there is news.
-    count: AtomicUsize,
-}
-
-#[derive(Debug, Default)]
-struct Lists {
-    ever_read: BTreeSet<String>,
-    last_read: RevokedNames,
-}
-
-impl Revoked {
-    #[inline]
-    pub fn count(&self) -> usize {
-        self.count.load(Ordering::Acquire)
-    }
-
-    pub fn contains(&self, name: &str) -> bool {
-        self.lists().ever_read.contains(name)
-    }
-
-    /// Every tenant that a gateway could take one of the names for.
-    pub fn tenants(&self) -> Vec<Principal> {
-        let kinds =
-            [Kind::Admin, Kind::Gateway, Kind::Client(Grant::All), Kind::Reader(Grant::All)];
-        let of = |name: &String| kinds.clone().map(|kind| Holder { name: name.clone(), kind });
-        self.lists().ever_read.iter().flat_map(of).map(|holder| holder.principal()).collect()
-    }
-
-    /// The names and the grants as the file last had them. A restarted process would know no more.
-    pub fn in_file(&self) -> RevokedNames {
-        self.lists().last_read
-    }
-
-    /// Takes up the names even of a file that is refused.
-    pub(super) fn learn(&self, pem: &[u8]) {
-        let (names, mut lists) = (revoked_names(pem), self.lists());
-        let all = BTreeSet::from_iter(names.iter().cloned().chain(Grants::of(pem).lines()));
-        let hash = if all.is_empty() { 0 } else { XxHash3_64::oneshot(&codec::encode(&all)) };
-        // A grant that replaces another must make the list longer, or it would not pass for later.
-        let count = names.len() + labelled(&String::from_utf8_lossy(pem), GRANTED).count();
-        lists.last_read = match lines::check(pem) {
-            Ok(()) => RevokedNames::Listed(ListSummary { count: count as u32, hash: hash as u32 }),
-            Err(line) => RevokedNames::RefusedAt(line.number as u32),
-        };
-        lists.ever_read.extend(names);
-        self.count.store(lists.ever_read.len(), Ordering::Release);
-    }
-
-    fn lists(&self) -> MutexGuard<'_, Lists> {
-        self.lists.lock().expect("nothing panics under this lock")
-    }
-}
-
 /// A verifier of either side's certificates, which also applies the [`Rules`].
 #[derive(Debug)]
 pub(super) struct Unrevoked<V: ?Sized>(pub Arc<V>, pub Rules);
@@ -132,7 +69,6 @@ pub(super) struct Unrevoked<V: ?Sized>(pub Arc<V>, pub Rules);
 #[derive(Clone, Debug)]
 pub(super) struct Rules {
     pub revoked: Arc<Revoked>,
-    pub grants: Grants,
     pub callers: Arc<Callers>,
     pub shunned: Option<Shunned>,
 }
@@ -140,8 +76,7 @@ pub(super) struct Rules {
 impl Rules {
     fn check(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
         let is_withdrawn = |it: Holder| {
-            self.revoked.contains(&it.name)
-                || !self.grants.allow(&it)
+            self.revoked.ends(&it)
                 || self.shunned.as_ref().is_some_and(|all| all.contains(&it.name))
         };
         match Holder::of(certificate).is_some_and(is_withdrawn) {

@@ -6,12 +6,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::{CertificateParams, Issuer, KeyIdMethod, KeyPair, SigningKey};
-use rustls::RootCertStore;
+use rustls::CertificateError::UnsupportedSignatureAlgorithmContext;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::{Error, RootCertStore};
 use x509_parser::certificate::X509Certificate;
 
 use super::chain::{self, Authorities};
@@ -92,6 +93,13 @@ impl Signer {
         let signed = self.with_exact_issuer(draft.der());
         let signed = signed.and_then(|it| self.verify(&it, server_name, now).map(|()| it));
         let signed = signed.map_err(|fault| {
+            // That error's own text lists every algorithm, in bytes.
+            let fault = match fault.downcast_ref() {
+                Some(Error::InvalidCertificate(UnsupportedSignatureAlgorithmContext {
+                    ..
+                })) => "it is signed with an algorithm that is not supported, such as SHA-1".into(),
+                _ => fault,
+            };
             let fault = format!("it would refuse the certificates that it signs ({fault})");
             TlsError::UnfitAuthority(self.path.clone(), fault.into())
         })?;

@@ -355,7 +355,7 @@ fn grants_count_though_the_nodes_own_file_is_damaged_and_never_against_their_own
     let before = node.rules_version();
 
     std::fs::write(&files.identity, "rubbish").unwrap();
-    assert!(tls::record_grant(dir.path(), &narrow, Some(&wide)).unwrap());
+    assert!(tls::record_grant(dir.path(), &narrow, true).unwrap());
     assert!(node.reload().is_err());
     assert_ne!(node.rules_version(), before);
     // A holder's own ca.pem may be older than the nodes', and lack a later grant.

@@ -161,5 +161,5 @@ fn survey(world: &World) -> Survey {
         (id, NodeReport { member: member.clone(), status })
     });
     let (nodes, (revoked, stray_seeds, first)) = (nodes.collect(), Default::default());
-    Survey { membership, nodes, revoked, stray_seeds, first }
+    Survey { membership, nodes, revoked, unrevoked: Vec::new(), stray_seeds, first }
 }

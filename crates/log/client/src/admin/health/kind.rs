@@ -222,12 +222,12 @@ impl Kind {
                  believe any node's key that answers there."
             }
             Kind::KeyUnrevoked => {
-                "Run `gridlog certs revoke --force NAME` for a removed node. Correct a mistyped name, or \
-                 put it in quotes if it is right. Then copy ca.pem to all nodes, gateways and clients."
+                "Run `gridlog certs revoke --force NAME` for a removed node. Put an unknown name in \
+                 quotes, and if it is mistyped, add a line with the right one. Then copy ca.pem to all nodes, gateways and clients."
             }
             Kind::RevocationMissing => {
                 "Put every `revoked:` and `granted:` line in one ca.pem, and copy it to all nodes, \
-                 gateways and clients. Until then, a revoked key still works at these nodes."
+                 gateways and clients. Until then, a revoked key may still work somewhere."
             }
         }
     }

@@ -26,7 +26,11 @@ pub fn findings(survey: &Survey, now: SystemTime) -> impl Iterator<Item = Findin
     });
     let compared = unnoticed_divergence(survey)
         .chain(silent_divergence(survey))
-        .chain(missing_revocations(survey));
+        .chain(missing_revocations(survey))
+        .chain(survey.unrevoked.iter().map(|name| {
+            let detail = "it has been removed, and ca.pem does not revoke its key";
+            Finding::new(Kind::KeyUnrevoked, name, detail)
+        }));
     let stray = |seed| Finding::new(Kind::StraySeed, seed, "it is in `seeds`, and is no server");
     let seeds = survey.stray_seeds.iter().map(stray);
     let authority = authority_expiry(survey, now);
@@ -86,6 +90,9 @@ fn missing_revocations(survey: &Survey) -> impl Iterator<Item = Finding> {
                 "line {line} of its ca.pem is refused, so that line may revoke nothing, and the node \
                  cannot start again; its log says why"
             ),
+            RevokedNames::Incomplete => "its ca.pem has lost revocations or grants, which only the node \
+                 itself remembers; its log has the lines"
+                .into(),
             RevokedNames::Listed(_) => "its ca.pem has other revocations or grants than the longest list".into(),
         };
         Finding::new(Kind::RevocationMissing, name, detail)
