@@ -1,8 +1,8 @@
 package gridlog
 
 import (
+	"cmp"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -32,14 +32,19 @@ var (
 	base64Line  = regexp.MustCompile(`^[A-Za-z0-9+/= \t]*$`)
 )
 
-// readAuthorityFile takes UTF-8, or UTF-16 with a byte-order mark. Lines end with LF, CRLF or CR.
 func readAuthorityFile(path string) (authorityFile, error) {
+	text, err := readText(path)
+	return authorityFile(text), err
+}
+
+// readText takes UTF-8, or UTF-16 with a byte-order mark. Lines end with LF, CRLF or CR.
+func readText(path string) (string, error) {
 	saved, err := os.ReadFile(path)
 	if err != nil {
 		return "", err
 	}
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), saved)
-	return authorityFile(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))), err
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), err
 }
 
 // roots fails if a line is refused, or if a certificate is missing, damaged or cut short.
@@ -47,27 +52,19 @@ func (f authorityFile) roots() (*x509.CertPool, error) {
 	if err := f.checkLines(); err != nil {
 		return nil, err
 	}
-	const begin = "\n" + beginMarker
-	pool, blocks := x509.NewCertPool(), strings.Split("\n"+string(f), begin)[1:]
-	isDamaged := func(block string) bool { return !addRoot(pool, begin+block) }
-	if len(blocks) == 0 || slices.ContainsFunc(blocks, isDamaged) {
-		return nil, errors.New("it holds no certificate, or a damaged one")
+	blocks, err := pemBlocks(string(f))
+	if len(blocks) == 0 {
+		return nil, cmp.Or(err, errors.New("it holds no certificate"))
 	}
-	return pool, nil
-}
-
-// addRoot passes over the extensions that it does not know, as nodes and the other clients do in an authority that they trust.
-func addRoot(pool *x509.CertPool, text string) bool {
-	block, _ := pem.Decode([]byte(text))
-	if block == nil {
-		return false
-	}
-	root, err := x509.ParseCertificate(block.Bytes)
-	if err == nil {
-		root.UnhandledCriticalExtensions = nil
+	pool := x509.NewCertPool()
+	for _, block := range blocks {
+		root, err := trustAnchor(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("cannot use the certificate at line %d: %w", block.line, err)
+		}
 		pool.AddCert(root)
 	}
-	return err == nil
+	return pool, nil
 }
 
 // revoked allows a typed line capitals, quotes, a comment or several names. Each name counts as well

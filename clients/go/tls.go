@@ -34,15 +34,15 @@ func LoadTLS(authorityFile, identityFile string) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("gridlog: %s: %w", authorityFile, err)
 	}
-	first, err := tls.LoadX509KeyPair(identityFile, identityFile)
+	first, err := loadIdentity(identityFile)
 	if err != nil {
 		return nil, err
 	}
 	var lastSound atomic.Pointer[tls.Certificate]
-	lastSound.Store(&first)
+	lastSound.Store(first)
 	identity := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		if certificate, err := tls.LoadX509KeyPair(identityFile, identityFile); err == nil {
-			lastSound.Store(&certificate)
+		if certificate, err := loadIdentity(identityFile); err == nil {
+			lastSound.Store(certificate)
 		}
 		return lastSound.Load(), nil
 	}

@@ -4,7 +4,8 @@ import codecs
 import re
 import ssl
 
-CERTIFICATE = re.compile(r"(?m)^-----BEGIN CERTIFICATE-----[^-]*(?:-----END CERTIFICATE-----)?")
+from ._pem import blocks_in
+
 BEGIN, END = "-----BEGIN CERTIFICATE-----", "-----END CERTIFICATE-----"
 # How the lines begin with which openssl describes a certificate. Indented ones may follow.
 DESCRIPTIONS = ("Certificate:", "Bag Attributes", "subject=", "issuer=")
@@ -74,9 +75,12 @@ def _fault_of(line: str, is_inside: bool, is_described: bool) -> str | None:
 def certificates_in(text: str) -> bytes:
     """Raises `ValueError` if a line is refused, or a certificate is missing, damaged or cut short."""
     check_lines(text)
-    certificates = "".join(f"{it}\n" for it in CERTIFICATE.findall(text))
-    try:
-        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=certificates)
-    except (ssl.SSLError, TypeError, ValueError) as error:
-        raise ValueError("the authority's file holds no certificate, or a damaged one") from error
-    return certificates.encode()
+    if not (blocks := blocks_in(text, "the authority's file")):
+        raise ValueError("the authority's file holds no certificate")
+    for block in blocks:
+        try:
+            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=block.der)
+        except ssl.SSLError as error:
+            place = f"line {block.line} of the authority's file"
+            raise ValueError(f"the certificate at {place} is damaged: {error}") from error
+    return b"".join(block.encoded() for block in blocks)

@@ -21,6 +21,7 @@ import grpc
 
 from . import errors
 from ._authority_file import certificates_in, decode, revoked_in
+from ._pem import Identity
 from ._process import Process, this_process
 from ._trust_anchors import trust_anchors
 
@@ -65,13 +66,13 @@ class Trust:
             raise ValueError(f"with TLS, give each gateway as HOST:PORT, and not as {address!r}")
         self._tls, self._address = tls, plain[1]
         self._rules = Rules(b"", frozenset())
-        # ca.pem as it was last read, and NAME.pem as it was when it was last sound.
+        # ca.pem as it was last read.
         self._saved: bytes | None = None
-        self._identity = b""
         # A forked process does not have the thread of its parent's lookup.
         self._lookups: dict[Process, Future] = {}
         self._read()
-        self._read_identity()
+        # NAME.pem as it was when it was last sound.
+        self._identity = self._read_identity()
         self.roots = _authority_of(self._rules)
 
     def _read(self) -> None:
@@ -83,13 +84,9 @@ class Trust:
             authority = certificates_in(text)
             self._rules, self._saved = self._rules._replace(authority=authority), saved
 
-    def _read_identity(self) -> None:
-        identity = Path(self._tls.identity).read_bytes()
-        if identity != self._identity or not identity:
-            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(self._tls.identity)
-            # That has read the file for itself, perhaps after a change.
-            if identity == Path(self._tls.identity).read_bytes():
-                self._identity = identity
+    def _read_identity(self) -> Identity:
+        path = Path(self._tls.identity)
+        return Identity.of(decode(path.read_bytes()), str(path))
 
     def rules(self) -> Rules:
         """Reads ca.pem if that is due. One that is damaged can only revoke more names."""
@@ -99,10 +96,10 @@ class Trust:
         return self._rules
 
     def credentials(self, roots: Roots) -> grpc.ChannelCredentials:
-        with contextlib.suppress(OSError):
-            self._read_identity()
-        identity, trusted = self._identity, sorted(roots.certificates)
-        return grpc.ssl_channel_credentials(b"".join(trusted), identity, identity)
+        with contextlib.suppress(OSError, ValueError):
+            self._identity = self._read_identity()
+        (chain, key), trusted = self._identity, sorted(roots.certificates)
+        return grpc.ssl_channel_credentials(b"".join(trusted), key, chain)
 
     def examine_gateway(self, deadline: float) -> None:
         """Brings `roots` up to date. Raises `Unavailable` if the gateway's name may be revoked."""
@@ -126,9 +123,8 @@ class Trust:
         context.load_verify_locations(cadata=trust_anchors(self._rules.authority.decode()))
         # The authority may be an intermediate, whose own issuer is not to be trusted.
         context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
-        # A gateway shows its certificate before it asks for the client's.
-        with contextlib.suppress(OSError):
-            context.load_cert_chain(self._tls.identity)
+        # A gateway shows its certificate before it judges the client's, which may have expired.
+        self._identity.load_into(context)
         with _connect(self._resolve(deadline), deadline) as plain:
             plain.settimeout(_time_left(deadline))
             with context.wrap_socket(plain, server_hostname=GATEWAY_DNS_NAME) as secured:

@@ -5,19 +5,18 @@ and refuses one that is critical and unknown, or a usage of "any". So it is give
 without them. Nobody checks the signature on an authority that is trusted, so that need not fit.
 """
 
-import ssl
 from collections.abc import Iterator
 
-from ._authority_file import CERTIFICATE
+from ._pem import blocks_in
 
-SEQUENCE, EXTENSIONS = 0x30, 0xA3
+BOOLEAN, SEQUENCE, EXTENSIONS = 0x01, 0x30, 0xA3
 # The encoded identifiers of the two key identifiers, the key's usage, and the basic and name constraints.
 KEPT = tuple(bytes([6, 3, 85, 29, number]) for number in [14, 35, 15, 19, 30])
 
 
 def trust_anchors(authorities: str) -> bytes:
     """Takes certificates in PEM that `ssl` can load, and returns them in DER."""
-    encoded = b"".join(map(ssl.PEM_cert_to_DER_cert, CERTIFICATE.findall(authorities)))
+    encoded = b"".join(it.der for it in blocks_in(authorities, "the authority's file"))
     return b"".join(_encode(tag, _bare(content)) for tag, content in _items(encoded))
 
 
@@ -29,7 +28,12 @@ def _bare(certificate: bytes) -> bytes:
 
 def _kept(extensions: bytes) -> bytes:
     [(_, listed)] = _items(extensions)
-    return _encode(SEQUENCE, _joined([it for it in _items(listed) if it[1].startswith(KEPT)]))
+    kept = [(tag, _uncritical(it)) for tag, it in _items(listed) if it.startswith(KEPT)]
+    return _encode(SEQUENCE, _joined(kept))
+
+
+def _uncritical(extension: bytes) -> bytes:
+    return _joined([it for it in _items(extension) if it[0] != BOOLEAN])
 
 
 def _items(der: bytes) -> Iterator[tuple[int, bytes]]:

@@ -62,12 +62,18 @@ def principal(kind, name):
     return xxh3(f"gridlog:{kind}:{name}".encode())
 
 
-def introduction(members, certs, client, sidecar, signer=None):
-    """The message by which a sidecar shows that a client has called it. The `signer` should be that client."""
+def introduction(members, certs, client, sidecar, signer=None, at=None):
+    """The message by which a sidecar shows that a client has called it. The `signer` should be that client.
+
+    Any key but a tenant's must also sign the time `at`, in seconds since 1970.
+    """
     pem = re.search(r"(?s)-+BEGIN CERTIFICATE.*?END CERTIFICATE-+", open(f"{certs}/{client}.pem").read())[0]
     signing = ["openssl", "dgst", "-sha256", "-sign", f"{certs}/{signer or client}.pem"]
-    signature = subprocess.check_output(signing, input=f"gridlog, client of the sidecar\0{sidecar}".encode())
-    proof = blob(ssl.PEM_cert_to_DER_cert(pem)) + var(0, 0, ECDSA_P256) + blob(signature)
+    context, signed = b"gridlog, client of the sidecar\0", var(0)
+    if at is not None:
+        context, signed = b"gridlog, for now a client of the sidecar\0" + struct.pack("<Q", at), var(2, at)
+    signature = subprocess.check_output(signing, input=context + sidecar.encode())
+    proof = blob(ssl.PEM_cert_to_DER_cert(pem)) + var(0) + signed + var(ECDSA_P256) + blob(signature)
     return members.log + var(members.epoch, INTRODUCTION) + blob(proof)
 
 
