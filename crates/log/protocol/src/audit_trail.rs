@@ -23,6 +23,8 @@ pub const WRITE: &str = "write";
 const MOST_WRITES_AN_HOUR: u32 = 500;
 /// The bound for each tenant's writes that may destroy data. A tenant must not fill the disk either.
 const MOST_OF_A_TENANT_AN_HOUR: u32 = 10_000;
+/// Beyond a bound, each tenant gets one record for all its writes of this long.
+const SUMMARY_MS: u64 = 10_000;
 const HOUR_MS: u64 = 3_600_000;
 const LONGEST_DETAIL_BYTES: usize = 1000;
 /// A backup asks many questions on one connection, and only the first is recorded.
@@ -51,6 +53,15 @@ enum Bound {
     OfTenant(Principal),
 }
 
+/// A tenant's writes that were beyond their bound, and have no record yet.
+struct Summary {
+    count: u64,
+    since_ms: u64,
+    /// What all their details begin with.
+    common: String,
+    last: String,
+}
+
 #[derive(Default)]
 pub struct AuditTrail {
     /// Records for the driver to take. It fills in the name, saves them and adds them to `recent`.
@@ -61,6 +72,7 @@ pub struct AuditTrail {
     pub labels: Option<LabelCalls>,
     /// An hour since 1970, and how many writes have been recorded in it against each bound.
     writes: (u64, BTreeMap<Bound, u32>),
+    summaries: BTreeMap<(Principal, Bound), Summary>,
     /// The latest writes, so that a client's resends are not recorded again.
     latest_writes: VecDeque<WriteId>,
 }
@@ -98,11 +110,11 @@ impl AuditTrail {
         let (most, notice) = match bound {
             Bound::Harmless => (
                 MOST_WRITES_AN_HOUR,
-                "; no further writes are recorded in this hour, unless they may destroy data",
+                "; further writes in this hour are only summarized, unless they may destroy data",
             ),
             Bound::OfTenant(_) => (
                 MOST_OF_A_TENANT_AN_HOUR,
-                "; no further writes of this client are recorded in this hour",
+                "; further writes of this client in this hour are only summarized",
             ),
         };
         let count = self.writes.1.entry(bound).or_default();
@@ -111,7 +123,27 @@ impl AuditTrail {
             if *count == most {
                 record.outcome += notice;
             }
-            self.unsaved.push((by, record));
+            return self.unsaved.push((by, record));
+        }
+        let AuditRecord { time_ms: since_ms, detail, .. } = record;
+        let first = || Summary { count: 0, since_ms, common: detail.clone(), last: String::new() };
+        let summary = self.summaries.entry((by, bound)).or_insert_with(first);
+        let same = summary.common.bytes().zip(detail.bytes()).take_while(|(a, b)| a == b).count();
+        summary.common.truncate(summary.common.floor_char_boundary(same));
+        (summary.count, summary.last) = (summary.count + 1, detail);
+    }
+
+    /// Records the summaries that are due, or all of them if the node `is_stopping`.
+    #[inline]
+    pub fn summarize(&mut self, now_ms: u64, is_stopping: bool) {
+        let is_due = |it: &Summary| is_stopping || now_ms.abs_diff(it.since_ms) >= SUMMARY_MS;
+        for ((by, _), summary) in self.summaries.extract_if(.., |_, it| is_due(it)) {
+            let Summary { count, common, last, .. } = summary;
+            let detail = match count {
+                1 => last,
+                _ => format!("{count} writes that begin `{common}`, the last of which is `{last}`"),
+            };
+            self.unsaved.push((by, AuditRecord::new(now_ms, WRITE, detail, "asked")));
         }
     }
 }
@@ -247,8 +279,29 @@ mod tests {
         }
         let [.., (_, last), (_, next_hour)] = &trail.unsaved[..] else { panic!("too few") };
         assert_eq!(trail.unsaved.len(), MOST_WRITES_AN_HOUR as usize + 1);
-        assert!(last.outcome.contains("no further writes"));
+        assert!(last.outcome.contains("only summarized"));
         assert_eq!((next_hour.time_ms, &*next_hour.outcome), (HOUR_MS, "asked"));
+    }
+
+    #[test]
+    fn a_tenant_cannot_hide_a_delete_behind_a_flood_of_others() {
+        let (mut trail, by) = (AuditTrail::default(), Principal(2));
+        let delete = |trail: &mut AuditTrail, time_ms, path: &str| {
+            let record = AuditRecord::new(time_ms, WRITE, format!("delete {path}"), "asked");
+            trail.add_write(by, record, Bound::OfTenant(by));
+            trail.summarize(time_ms, false);
+        };
+        (0..MOST_OF_A_TENANT_AN_HOUR).for_each(|_| delete(&mut trail, 0, "/shop/noise"));
+        trail.unsaved.clear();
+        for (time_ms, path) in [(1, "/shop/é"), (2, "/shop/è"), (1 + SUMMARY_MS, "/shop/books")] {
+            delete(&mut trail, time_ms, path);
+        }
+        delete(&mut trail, 2 * SUMMARY_MS, "/shop/last");
+        trail.summarize(2 * SUMMARY_MS, true);
+        let details = Vec::from_iter(trail.unsaved.iter().map(|(_, it)| it.detail.as_str()));
+        let summary =
+            "3 writes that begin `delete /shop/`, the last of which is `delete /shop/books`";
+        assert_eq!(details, [summary, "delete /shop/last"]);
     }
 
     #[test]
@@ -260,6 +313,6 @@ mod tests {
         }
         let [.., (_, last), (other, its)] = &trail.unsaved[..] else { panic!("too few") };
         assert_eq!((trail.unsaved.len(), *other, &*its.outcome), (most + 1, Principal(4), "asked"));
-        assert!(last.outcome.contains("no further writes of this client"));
+        assert!(last.outcome.contains("further writes of this client"));
     }
 }
