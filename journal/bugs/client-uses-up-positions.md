@@ -14,6 +14,9 @@ This bug is narrowed, and stays open.
 Only a limit on each tenant's positions a second would close that. A generation lasts ten years at 892,000 a second, which is about the whole cluster's peak of writes and less than one
 import may take, so such a limit would slow honest work. We did not build it.
 
+We looked again at two other ways. A budget with a burst of billions would spare honest imports, but each batcher would have its own, and would forget it at a restart. A narrower first attempt in the client library would pass the test, and stop no client that writes to the log itself.
+A real fix counts the positions that each tenant has taken and not used, which only the replicas know.
+
 **Test.** The fault case of this name. With `DEEP=1` it shows what remains.
 
 **Cost.** None.

@@ -271,6 +271,22 @@ fn a_false_claim_of_a_later_epoch_stops_restarted_acceptors_until_an_operator_vo
     assert!(c.leads("l1"));
 }
 
+/// A stolen sidecar's key can make the claim as well as an outsider's.
+#[test]
+#[should_panic(expected = "sidecar-key-stops-the-cluster")]
+fn restarted_acceptors_elect_a_leader_despite_a_false_claim_of_a_later_epoch() {
+    let mut c = Cluster::new(MAJORITY);
+    c.commit("x");
+    c.crash("l2");
+    ["a1", "a2", "a3", "l1"].into_iter().for_each(|node| c.start(node));
+    c.lose("l > a Probe");
+    c.run_ms(500);
+    dispute_the_epoch(&mut c, "a1", 500);
+    c.heal();
+    dispute_the_epoch(&mut c, "a1", 60_000);
+    assert!(c.leads("l1"), "sidecar-key-stops-the-cluster");
+}
+
 #[test]
 fn status_says_which_word_overcomes_a_false_claim_once_a_plain_one_has_not_counted() {
     let mut c = Cluster::new(MAJORITY);
