@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Output;
+use std::time::Instant;
 
 use gridlog_client::tls::{Tls, TlsFiles};
 use gridlog_client::{Cluster, admin};
@@ -118,16 +119,32 @@ async fn a_node_saves_nothing_from_a_refused_file_and_no_members_name() {
     for name in site.nodes.names() {
         eventually(|| site.log(&name).contains("is not understood"));
     }
-    put_authorities(&site, &format!("{sound}revoked: web, {}\n", site.member(0).name));
-    for name in &site.nodes.names()[1..] {
-        eventually(|| site.nodes.data_dir(name).join("revocations").exists());
+    let mut revoked = sound.clone();
+    // The first node does not accept a file with its own name.
+    for (line, takers) in
+        [("revoked: web\n".into(), 0), (format!("revoked: gone, {}\n", site.member(0).name), 1)]
+    {
+        let saved = |name: &str| fs::read(site.nodes.data_dir(name).join("revocations")).ok();
+        let names = Vec::from_iter((takers..3).map(|index| site.member(index).name));
+        let before = Vec::from_iter(names.iter().map(|it| saved(it)));
+        revoked += &line;
+        put_authorities(&site, &revoked);
+        eventually(|| names.iter().zip(&before).all(|(name, before)| saved(name) != *before));
     }
     site.nodes.stop_all();
 
     put_authorities(&site, &sound);
     site.nodes.start_all().unwrap();
     eventually(|| old_key_works(&site, "shop"));
-    eventually(|| !health(&site).contains("down") && !health(&site).contains("not heard"));
+    for name in site.nodes.names() {
+        // A node's key is a client's too, when it asks the others for their status.
+        let tls = Tls::load(TlsFiles::in_folder(&site.dir.path().join("certs"), &name)).unwrap();
+        let (cluster, deadline) =
+            (Cluster::with_tls(site.nodes.config(), Some(tls)), Instant::now() + LONG);
+        while admin::status(&cluster).await.unwrap().up().count() < 3 {
+            assert!(Instant::now() < deadline, "{name} is still refused");
+        }
+    }
     assert!(!old_key_works(&site, "web"));
 }
 
@@ -142,9 +159,9 @@ async fn a_removed_key_is_refused_and_reported_though_nobody_has_revoked_it() {
 
     let tls = Tls::load(TlsFiles::in_folder(&site.dir.path().join("certs"), "proxy-1")).unwrap();
     let removed = Cluster::with_tls(site.nodes.config(), Some(tls));
-    let deadline = std::time::Instant::now() + LONG;
+    let deadline = Instant::now() + LONG;
     while !admin::membership(&removed).await.is_err_and(|it| it.is_removal()) {
-        assert!(std::time::Instant::now() < deadline, "it is still answered");
+        assert!(Instant::now() < deadline, "it is still answered");
     }
     let members = site.nodes.membership();
     let leader = &members.nodes[&members.id_of("leader-0").unwrap()];

@@ -288,6 +288,9 @@ impl Session {
         if let Err(WireError::Rejected(Rejection::OtherCluster(_))) = fed {
             self.steering.scout.directory.note_other_cluster();
         }
+        if let Err(WireError::Rejected(Rejection::Removed)) = fed {
+            self.requests.deny_waiting(now);
+        }
         match (fed, self.steering.link(id)) {
             (Ok(()), Some(link)) => {
                 let began = frame_began.filter(|_| !has_frame_ended).unwrap_or(now);

@@ -107,7 +107,7 @@ impl Term {
 }
 
 fn signs_time(format: LogFormat) -> bool {
-    format > LogFormat::V6
+    format >= LogFormat::V7
 }
 
 impl Signature {
@@ -286,8 +286,6 @@ mod tests {
     use super::*;
     use crate::tls::{Authority, Grant};
 
-    const LATER: LogFormat = LogFormat(LogFormat::V6.0 + 1);
-
     fn proof(kind: Kind, agreed: &[u8], now: SystemTime) -> (Introduction, Holder) {
         let (folder, holder) = (tempfile::tempdir().unwrap(), Holder { name: "ops".into(), kind });
         let files =
@@ -307,9 +305,9 @@ mod tests {
             assert!(proof.client_of("web").is_some() && proof.client_of("other").is_none());
             let mut term = proof.term_for(&holder).unwrap();
             let (last, end) = (now + PROOF_LIFETIME - second, now + PROOF_LIFETIME);
-            assert!(term.can_begin(LATER, last) && !term.has_ended(LATER, last));
-            assert!(!term.can_begin(LATER, end) && term.has_ended(LATER, end));
-            assert!(!term.can_begin(LATER, now - 2 * PROOF_LIFETIME));
+            assert!(term.can_begin(LogFormat::V7, last) && !term.has_ended(LogFormat::V7, last));
+            assert!(!term.can_begin(LogFormat::V7, end) && term.has_ended(LogFormat::V7, end));
+            assert!(!term.can_begin(LogFormat::V7, now - 2 * PROOF_LIFETIME));
 
             proof.signature.signed = Signed::SidecarsNameAt { seconds_since_1970: 1 << 31 };
             assert!(proof.client_of("web").is_none());
@@ -322,8 +320,11 @@ mod tests {
         for kind in [Kind::Admin, Kind::Gateway] {
             let (proof, holder) = proof(kind, SIGNS_NAME, now);
             let mut term = proof.term_for(&holder).unwrap();
-            assert!(term.can_begin(LogFormat::V6, now) && !term.can_begin(LATER, now));
-            assert!(!term.has_ended(LATER, now) && term.has_ended(LATER, now + PROOF_LIFETIME));
+            assert!(term.can_begin(LogFormat::V6, now) && !term.can_begin(LogFormat::V7, now));
+            assert!(
+                !term.has_ended(LogFormat::V7, now)
+                    && term.has_ended(LogFormat::V7, now + PROOF_LIFETIME)
+            );
         }
         let (proof, tenant) = proof(Kind::Client(Grant::All), SIGNS_NAME, now);
         assert_eq!(proof.term_for(&tenant), Some(Term::OfCertificate));

@@ -110,8 +110,13 @@ impl Revoked {
 
     /// The names and the grants as the file last had them.
     pub fn in_file(&self) -> RevokedNames {
+        self.lists().last_summary
+    }
+
+    /// The same, unless the file has lost lines.
+    pub fn for_status(&self) -> RevokedNames {
         let is_incomplete = !self.missing_lines().is_empty();
-        match self.lists().last_summary {
+        match self.in_file() {
             RevokedNames::Listed(_) if is_incomplete => RevokedNames::Incomplete,
             summary => summary,
         }

@@ -348,6 +348,14 @@ impl Requests {
         self.next_sweep
     }
 
+    /// Has the next sweep deny all that waits to be sent, since a node has refused the key itself.
+    pub fn deny_waiting(&mut self, now: Time) {
+        for pending in self.window.iter_mut().filter(|it| !matches!(it.stage, Stage::Sent { .. })) {
+            (pending.deadline, pending.excuse) = (now, Failure::Denied);
+        }
+        self.next_sweep = now;
+    }
+
     /// Fails what is past its deadline, and queues what is due to go again.
     /// Returns when the oldest attempt that is still awaited was sent. `outage` is reported in place
     /// of [`Failure::Unavailable`].
