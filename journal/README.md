@@ -26,6 +26,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Commits that find nothing in the cache](cold-commits.md), and why a rename still takes two trips
 - [Prefetching in step](prefetching-in-step.md), and the four aims for the lanes against 0.3.0, each with its verdict
 - [Fewer bytes in the log](fewer-bytes-in-the-log.md): what a write logs, and compressing each slot
+- [Compressing tenants apart](compressing-tenants-apart.md), so that no length shows a guess at another's path
 - The figures after [the first speed work](figures-after-the-first-speed-work.md), and after [the second](figures-after-the-second-speed-work.md)
 - [A shorter write path](short-write-path.md): four paths and two layouts, calm and under failures
 - [Which test carries out each remedy](remedies-of-health.md) that `gridlog health` names
