@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlog_protocol::membership::Flag;
-use gridlog_protocol::{Epoch, LogFormat, Membership, NodeId, Role, Tag};
+use gridlog_protocol::{Epoch, Formats, LogFormat, Membership, NodeId, Role, Tag};
 
 use super::{Log, Verdict, kind_of_repair, require};
 
@@ -37,18 +37,21 @@ impl Changes {
     }
 
     /// The same change may be asked for twice. So each one in the log needs some request that was
-    /// not refused, unless it only raises the format to the next that is served, only changes flags, or is within the healer's limits.
+    /// not refused, unless it only raises the format to the oldest that is served, only changes flags, or is within the healer's limits.
     pub fn check(&self, log: &Log) -> Verdict {
         for (before, made) in log.memberships().iter().zip(&log.memberships()[1..]) {
-            let (format, epoch) = (LogFormat(before.format.0 + 1).max(LogFormat::V6), made.epoch);
+            let oldest = Formats::SERVED.oldest;
+            let (format, epoch) = (LogFormat(before.format.0 + 1).max(oldest), made.epoch);
             let upgrade = Membership { format, epoch, ..Membership::clone(before) };
             let unchanged = Membership { epoch, ..Membership::clone(before) };
             let asked = || self.asked.iter().filter(|it| asks_for(&it.next, made));
+            let is_ordered = || asked().any(|it| !it.is_refused);
             let is_allowed = match made.format == before.format {
                 true if kind_of_repair(before, made).is_some() => true,
                 true if made.flags != before.flags && asks_for(&unchanged, made) => true,
-                true => asked().any(|it| !it.is_refused),
-                false => asks_for(&upgrade, made),
+                true => is_ordered(),
+                // Any further raise ends the way back to the last release, so it takes an order.
+                false => asks_for(&upgrade, made) && (format == oldest || is_ordered()),
             };
             require!(
                 Durability,
