@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use gridlog_storage::DataDir;
 use rustix::fs::{Access, access};
 use rustix::io::Errno;
 
@@ -14,8 +15,8 @@ use crate::NodeError;
 pub fn check(folder: &Path) -> Result<(), NodeError> {
     let (read, write) = (Access::READ_OK, Access::READ_OK | Access::WRITE_OK);
     check_one(folder, write)?;
-    // The small files at the top are replaced, and never written in place.
-    entries_of(folder).filter(|it| it.is_file()).try_for_each(|it| check_one(&it, read))?;
+    // These are replaced, and never written in place. Others beside them may be the file system's.
+    DataDir::FILES.iter().try_for_each(|name| check_one(&folder.join(name), read))?;
     let mut unchecked = vec![folder.join("votes"), folder.join(crate::REPLICA_FOLDER)];
     while let Some(path) = unchecked.pop() {
         check_one(&path, write)?;

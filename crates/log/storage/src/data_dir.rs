@@ -139,6 +139,18 @@ impl From<BadFrame> for Refusal {
 }
 
 impl DataDir {
+    /// The small files that a node reads at the top of its folder.
+    pub const FILES: [&str; 8] = [
+        IDENTITY_FILE,
+        IDENTITY_COPY_FILE,
+        GENESIS_FILE,
+        MEMBERSHIP_FILE,
+        FIRST_MEMBERSHIP_FILE,
+        PLACES_FILE,
+        LOCATION_FILE,
+        CARDS_FILE,
+    ];
+
     /// Claims a missing or empty folder for a cluster that has never run.
     pub fn format(path: &Path, identity: &Identity) -> Result<DataDir, DataDirError> {
         DataDir::enter(path, identity, Err(Refusal::AlreadyFormatted))
