@@ -44,20 +44,30 @@ pub async fn add_spare(operator: &mut Operator, order: AddSpare) -> anyhow::Resu
 
 /// Gives each node of `old` a twin on `new`, and then drains `old`. It may be repeated if it is cut short,
 /// also with another `new`.
-pub async fn replace(operator: &mut Operator, old: &str, new: &str) -> anyhow::Result<()> {
+pub async fn replace(
+    operator: &mut Operator,
+    old: &str,
+    new: &str,
+    zone: Option<&str>,
+) -> anyhow::Result<()> {
     let new = host(new).map_err(anyhow::Error::msg)?;
     let membership = operator.membership().await?;
     ensure!(
         membership.machine_key(old) != membership.machine_key(&new),
         "a machine that keeps its name needs only to be started"
     );
+    let present_zone = zone_of_host(&membership, &new);
+    if let Some((present, named)) = present_zone.zip(zone) {
+        ensure!(present == named, "{new} has nodes in zone {present}; leave out --zone");
+    }
+    let zone = zone.or(present_zone);
     let nodes = nodes_on(&membership, old)?;
-    let membership = move_stray_twins(operator, &nodes, &new).await?;
+    let membership = move_stray_twins(operator, &nodes, &new, zone).await?;
     // A refusal at the last step would leave the twins behind.
     let (mut twins, mut outcome) = (Vec::new(), Membership::clone(&membership));
     for &node in nodes.iter().filter(|&&node| twin_of(&membership, node).is_none()) {
         let was = membership.nodes[&node].clone();
-        let zone = zone_of_host(&membership, &new).unwrap_or(&was.zone).to_owned();
+        let zone = zone.unwrap_or(&was.zone).to_owned();
         let (name, address) = (twin_name(&membership, node), format!("{new}:0"));
         let twin = Member { name, address, zone, ..was };
         let id = edit::add(&mut outcome, twin.clone());
@@ -117,6 +127,7 @@ async fn move_stray_twins(
     operator: &mut Operator,
     nodes: &[NodeId],
     new: &str,
+    zone: Option<&str>,
 ) -> anyhow::Result<Arc<Membership>> {
     let (survey, _) = operator.survey().await?;
     let (now, mut sketch) = (&survey.membership, Membership::clone(&survey.membership));
@@ -132,7 +143,7 @@ async fn move_stray_twins(
             twin.name,
             was.name
         );
-        let zone = zone_of_host(now, new).unwrap_or(&was.zone).to_owned();
+        let zone = zone.unwrap_or(&was.zone).to_owned();
         let mut twin = Member { zone, ..twin.clone() };
         give_ports(operator, &mut twin, new, &sketch)?;
         sketch.nodes.insert(id, twin.clone());

@@ -88,11 +88,11 @@ struct Add {
 struct Replace {
     #[arg(value_name = "OLD", required_unless_present = "host")]
     old: Option<String>,
-    /// Replace every node of this machine by one on the machine that --with names. A new machine is put in the same zone
+    /// Replace every node of this machine by one on the machine that --with names. A new machine is put in the same zone, or in that of --zone
     #[arg(long, value_name = "OLD", conflicts_with = "old", requires = "with")]
     host: Option<String>,
     /// Use this member instead of adding one: a spare, or the new node of a replace that was cut short
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["name", "address", "http", "zone"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["name", "address", "http"])]
     with: Option<String>,
     #[command(flatten)]
     newcomer: Newcomer,
@@ -141,8 +141,8 @@ async fn carry_out(order: Order, operator: &mut Operator) -> anyhow::Result<()> 
         Order::Remove { names } => remove(operator, &names).await,
         Order::AddSpare(order) => machine::add_spare(operator, order).await,
         Order::Drain { host } => machine::drain(operator, &host).await,
-        Order::Replace(Replace { host: Some(old), with: Some(new), .. }) => {
-            machine::replace(operator, &old, &new).await
+        Order::Replace(Replace { host: Some(old), with: Some(new), newcomer, .. }) => {
+            machine::replace(operator, &old, &new, newcomer.place.zone.as_deref()).await
         }
         Order::Replace(order) => replace(operator, order).await,
         Order::Move { name, place } => relocate(operator, &name, place).await,
@@ -234,6 +234,10 @@ async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> 
     let old_name = order.old.context("name the node to replace")?;
     let old = id_of(&membership, &old_name)?;
     let Member { roles, shard, zone, .. } = membership.nodes[&old].clone();
+    ensure!(
+        order.with.is_none() || order.newcomer.place.zone.is_none(),
+        "the member that --with names has its zone already; leave out --zone"
+    );
     let heir = match &order.with {
         Some(name) => check_heir(&membership, old, id_of(&membership, name)?)?,
         None => {
