@@ -1,14 +1,20 @@
 """Loads on a cluster, and what their clients saw."""
 
+import base64
 import json
+import os
+import re
 import subprocess
 import tempfile
 import threading
 import time
 
-from .case import SetUpFailed, need, need_luck, now, short
+from .case import SetUpFailed, exceeds, need, need_luck, now, short
 from .cluster import Hosts
 from .disks import SlowSyncs
+
+# A load that is ready a little late has missed its fault. One that is later than this has found a slow cluster.
+MOST_LATE_S = 10
 
 
 class Dedicated(Hosts):
@@ -86,6 +92,8 @@ class Load:
             self.report = json.load(self.output)
         except ValueError:
             said = short(self.errors.read())
+            late = re.search(r"the start was ([\d.]+)s ago", said)
+            need(not late or not exceeds(float(late[1]), MOST_LATE_S), f"the load's set-up was far too slow: {said}")
             need_luck("choose a later --start-at" not in said, f"the load was not ready in time: {said}")
             need(False, f"the load gave no report: {said}")
         self.ticks = self.report["raw"]["timeline"]
@@ -175,6 +183,16 @@ class Probes:
             f"{took[len(took) // 2] * 1000:.0f} ms, "
             f"longest gap {self.longest_gap(start, end, op):.2f} s"
         )
+
+
+def noisy_line(size: int) -> bytes:
+    """A line that keeps its size in the log, where slots are compressed."""
+    return os.urandom(size).translate(bytes.maketrans(b"\r\n", b"rn")) + b"\n"
+
+
+def noisy_name() -> str:
+    """A name of 250 bytes that keeps at least three quarters of its size in the log."""
+    return base64.urlsafe_b64encode(os.urandom(250))[:250].decode()
 
 
 def long_names(directory, count, start=0):

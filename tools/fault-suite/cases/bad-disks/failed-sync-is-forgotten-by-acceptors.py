@@ -16,6 +16,7 @@ the pool never fills, and the acceptors are killed instead.
 from harness.case import CONTROL, main, need, need_luck, say, wait_for, within
 from harness.cluster import Hosts
 from harness.disks import Pool
+from harness.load import noisy_name
 
 FILES = 50
 
@@ -30,7 +31,7 @@ def scenario():
         need(ask("mkdir", path="/v")["ok"], "no first write")
         deep = "/v"
         for _ in range(14):
-            deep += "/" + "d" * 250
+            deep += "/" + noisy_name()
             need(burst("mkdir", path=deep)["ok"], "no deep directory")
 
         def have_exited():
@@ -41,7 +42,7 @@ def scenario():
             pool.fill()
         # A small vote that fails shares its page with the next, whose sync would write it after all.
         for index in range(8):
-            burst.send("rename", **{"from": f"{deep}/{'a' * 250}", "to": f"{deep}/{'b' * 250}"})
+            burst.send("rename", **{"from": f"{deep}/{noisy_name()}", "to": f"{deep}/{noisy_name()}"})
         if not CONTROL:
             within(20, lambda: have_exited() == acceptors)
             pool.make_room()

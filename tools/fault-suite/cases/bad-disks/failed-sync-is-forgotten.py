@@ -16,6 +16,7 @@ never fills, and the replicas are killed instead.
 from harness.case import CONTROL, main, need, need_luck, say, wait_for, within
 from harness.cluster import Hosts
 from harness.disks import Pool
+from harness.load import noisy_name
 
 FILES = 200
 
@@ -30,7 +31,7 @@ def scenario():
         need(ask("mkdir", path="/v")["ok"] and ask("create", path="/v/early")["ok"], "no first write")
         deep = "/v"
         for _ in range(14):
-            deep += "/" + "d" * 250
+            deep += "/" + noisy_name()
             need(burst("mkdir", path=deep)["ok"], "no deep directory")
 
         def have_exited():
@@ -40,7 +41,7 @@ def scenario():
             pool.fill()
         # A failed write of several pages, since the kernel sometimes stores a small one after all.
         for _ in range(8):
-            burst.send("rename", **{"from": f"{deep}/{'a' * 250}", "to": f"{deep}/{'b' * 250}"})
+            burst.send("rename", **{"from": f"{deep}/{noisy_name()}", "to": f"{deep}/{noisy_name()}"})
         if not CONTROL:
             within(20, lambda: have_exited() == replicas)
             pool.make_room()

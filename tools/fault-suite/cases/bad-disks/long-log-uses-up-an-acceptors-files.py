@@ -1,9 +1,9 @@
 """Acceptors exit when their untrimmed log has more segments than they may open files.
 
 The acceptors have a hard limit of 64 open files, which stands for 1,024 with a log that is 30 times as long. One
-replica of two is down, so the log is not trimmed, while four writers append 1.3 GB to rings. The case demands what
-docs/troubleshooting.md promises of a log that cannot grow: reads go on, and writes resume once the replica is back. It
-starts dead acceptors again, as `gridlog host` would. The control leaves both replicas up.
+replica of two is down, so the log is not trimmed, while four writers append 1.3 GB of noise to rings. The case demands
+what docs/troubleshooting.md promises of a log that cannot grow: reads go on, and writes resume once the replica is
+back. It starts dead acceptors again, as `gridlog host` would. The control leaves both replicas up.
 """
 
 import contextlib
@@ -11,8 +11,10 @@ import subprocess
 import threading
 import time
 
-from harness.case import CONTROL, main, say, short, within
+from harness.case import CONTROL, main, need, say, short, within
 from harness.cluster import SMALL, NodeByNode
+from harness.disks import file_sizes
+from harness.load import noisy_line
 from harness.programs import PROGRAM
 
 OPEN_FILES, RECORDS = 64, 1300
@@ -29,7 +31,7 @@ def append(cluster, stream):
     writer = cluster.spawn("stream", "append", stream, stdin=subprocess.PIPE)
     with contextlib.suppress(BrokenPipeError):
         for _ in range(RECORDS):
-            writer.stdin.write("x" * 250_000 + "\n")
+            writer.stdin.buffer.write(noisy_line(250_000))
         writer.stdin.close()
     writer.wait()
 
@@ -47,6 +49,8 @@ def scenario():
         [it.start() for it in writers]
         [it.join() for it in writers]
         dead = [name for name in acceptors if not cluster.is_running(name)]
+        written = min(sum(file_sizes(f"{cluster.folders[name]}/votes/*")) for name in acceptors)
+        need(CONTROL or dead or written >= 4 * RECORDS * 250_000, f"an acceptor's log has only {written} bytes")
         for name in dead:
             say(name, cluster.last_words(name))
         reads = cluster.outcome("stream", "info", streams[0], "--timeout", 5)[0]

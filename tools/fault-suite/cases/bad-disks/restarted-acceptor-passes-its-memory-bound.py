@@ -1,8 +1,8 @@
 """An acceptor that restarts under large writes takes more than the 128 MiB that docs/memory.md gives its role.
 
-Eight writers append records of 250 KB to rings. Each acceptor in turn is killed, and started again with its disk 3 s
-later, so that it has some hundreds of megabytes to copy. The case demands that no acceptor's peak passes 128 MiB. In
-the control none is killed.
+Eight writers append records of 250 KB of noise to rings. Each acceptor in turn is killed, and started again with its
+disk 3 s later, so that it has some hundreds of megabytes to copy. The case demands that no acceptor's peak passes 128
+MiB. In the control none is killed.
 """
 
 import contextlib
@@ -12,6 +12,7 @@ import time
 
 from harness.case import CONTROL, exceeds, main, need, say, wait_for
 from harness.cluster import SMALL, NodeByNode
+from harness.load import noisy_line
 from harness.programs import peak_mib
 
 BOUND_MIB = 128
@@ -22,7 +23,7 @@ def append(cluster, stream):
     writer = cluster.spawn("stream", "append", stream, stdin=subprocess.PIPE)
     with contextlib.suppress(BrokenPipeError):
         while True:
-            writer.stdin.write("x" * 250_000 + "\n")
+            writer.stdin.buffer.write(noisy_line(250_000))
 
 
 def scenario():

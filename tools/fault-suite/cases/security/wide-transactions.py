@@ -22,7 +22,7 @@ STATED_MIB = LIMIT_MIB + 128 + 8 * min(TENANTS, 16)
 
 def send(session):
     """Sends an import of nonsense, which is refused only once it has been logged and voted on."""
-    command = b"\x0c" + blob(f"/{session.tenant}".encode()) + b"\1" + blob(bytes(255 << 10))
+    command = b"\x0c" + blob(f"/{session.tenant}".encode()) + b"\1" + blob(b"\0" * 16 + os.urandom((255 << 10) - 16))
     session.line.send(session.write(random.sample(range(1, 65535), PARTICIPANTS), command))
 
 
