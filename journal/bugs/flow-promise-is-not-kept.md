@@ -114,7 +114,7 @@ The causes are matched by these signs, and were not proved by a fix. Six of the 
 **A busy planner is one more limit.** It never counts as a flood, so a light tenant beside it waits for a lone tenant's queue: 74 ms in the allocator's model, against 7 to 31 beside a tenant with the same load.
 Up to a fifth of the capacity nothing is refused, which `a_light_tenant_is_served_in_full_beside_a_busy_planner_whichever_came_first` holds. As first written it had a tenant of 40%, and failed.
 Behind that queue a new tenant's window grows too slowly for such a step, and 13% of its second second was refused. That needs a planner that offers five times the capacity. At the capacity itself nothing was refused,
-and the real planner has at most twelve transfers in flight. So the allocator was left as it is.
+and the real planner has at most twelve transfers in flight. So the allocator was left as it is. `a_tenant_of_two_fifths_is_served_in_full_when_it_begins_beside_a_busy_planner` has that load, and is expected to fail.
 
 ## The other limits of flow control
 

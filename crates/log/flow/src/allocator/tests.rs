@@ -338,6 +338,15 @@ fn a_light_tenant_is_served_in_full_beside_a_busy_planner_whichever_came_first()
 }
 
 #[test]
+#[should_panic(expected = "flow-promise-is-not-kept")]
+fn a_tenant_of_two_fifths_is_served_in_full_when_it_begins_beside_a_busy_planner() {
+    let both = [source('q', 0..3, 0.4), source(PLANNER, 0..1, 5.0)];
+    let mut model = Model::default();
+    model.run(2000, &both[1..]);
+    assert_eq!(model.run(2000, &both).refused[&'q'], 0, "flow-promise-is-not-kept");
+}
+
+#[test]
 fn a_flood_is_recognised_although_the_resource_was_far_quicker_a_moment_ago() {
     let (quiet, mut model) = (source('q', 0..1, 0.1), Model::default());
     model.run(1000, std::slice::from_ref(&quiet));
