@@ -47,7 +47,8 @@ impl Run {
         while let Some(entry) = entries.next() {
             let owner = match entry {
                 Entry::Command(record) => Some(decoder.principal(record).unwrap_or_default()),
-                Entry::Addressed(envelope) => match envelope.open().map(|it| it.record) {
+                // A record whose body lies among the common ones has no owner here.
+                Entry::Addressed(envelope) => match envelope.open(&[]).map(|it| it.record) {
                     Some(Addressed::Transaction { command, .. }) => Some(command.principal),
                     Some(Addressed::Read { principal, .. }) => Some(principal),
                     _ => None,
