@@ -18,7 +18,7 @@ pub fn visit_commands(shard: ShardId, value: &Value, mut visit: impl FnMut(&[u8]
                 Entry::Command(record) => visit(record.bytes),
                 Entry::Addressed(envelope) => {
                     if let Some(Opened { record: Addressed::Transaction { command, .. }, .. }) =
-                        envelope.open()
+                        envelope.open(&batch.broadcast)
                     {
                         visit(command.bytes);
                     }
