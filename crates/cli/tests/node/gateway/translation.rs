@@ -102,6 +102,7 @@ async fn call(
                     recursive: false,
                     permanent: false,
                     lease_tokens: vec![],
+                    expected_tokens: vec![],
                     break_leases: false,
                     identity,
                     path,
