@@ -12,7 +12,7 @@ import time
 HANDSHAKE = open("crates/log/transport/src/handshake.rs").read()
 VERSION = int(re.search(r"WIRE_VERSION: u16 = (\d+)", HANDSHAKE)[1])
 # The oldest and the newest log format that is served.
-FORMATS = bytes([4, 5])
+FORMATS = bytes([5, 6])
 # A request with the tag 2, and its refusal.
 OPEN_SESSION, UNAVAILABLE = b"\x09\2", b"\1\2\1"
 CONFIRM_SESSION = 12
@@ -62,12 +62,18 @@ def principal(kind, name):
     return xxh3(f"gridlog:{kind}:{name}".encode())
 
 
-def introduction(members, certs, client, sidecar, signer=None):
-    """The message by which a sidecar shows that a client has called it. The `signer` should be that client."""
+def introduction(members, certs, client, sidecar, signer=None, at=None):
+    """The message by which a sidecar shows that a client has called it. The `signer` should be that client.
+
+    Any key but a tenant's must also sign the time `at`, in seconds since 1970.
+    """
     pem = re.search(r"(?s)-+BEGIN CERTIFICATE.*?END CERTIFICATE-+", open(f"{certs}/{client}.pem").read())[0]
     signing = ["openssl", "dgst", "-sha256", "-sign", f"{certs}/{signer or client}.pem"]
-    signature = subprocess.check_output(signing, input=f"gridlog, client of the sidecar\0{sidecar}".encode())
-    proof = blob(ssl.PEM_cert_to_DER_cert(pem)) + var(0, 0, ECDSA_P256) + blob(signature)
+    context, signed = b"gridlog, client of the sidecar\0", var(0)
+    if at is not None:
+        context, signed = b"gridlog, for now a client of the sidecar\0" + struct.pack("<Q", at), var(2, at)
+    signature = subprocess.check_output(signing, input=context + sidecar.encode())
+    proof = blob(ssl.PEM_cert_to_DER_cert(pem)) + var(0) + signed + var(ECDSA_P256) + blob(signature)
     return members.log + var(members.epoch, INTRODUCTION) + blob(proof)
 
 

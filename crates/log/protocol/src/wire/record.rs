@@ -138,6 +138,14 @@ pub struct Entries<'a> {
 /// The same without the addressed records.
 pub struct Records<'a>(Entries<'a>);
 
+impl Entries<'_> {
+    /// How many bytes follow the last entry that it gave.
+    #[inline]
+    pub(super) fn unread_bytes(&self) -> usize {
+        self.rest.len()
+    }
+}
+
 impl<'a> Iterator for Entries<'a> {
     type Item = Entry<'a>;
 
@@ -189,15 +197,15 @@ impl<'a> Entry<'a> {
         }
     }
 
-    /// The offsets of all the positions that it takes, unless it is garbled.
+    /// The offsets of all the positions that it takes, unless it is garbled. `broadcast` is that of its batch.
     #[inline]
-    pub fn offsets(&self) -> Option<Range<u64>> {
+    pub fn offsets(&self, broadcast: &'a [u8]) -> Option<Range<u64>> {
         match self {
             Entry::Command(it) => {
                 let PlacedHead { offset, width, .. } = PlacedHead::decode(it.head)?;
                 Some(u64::from(offset)..u64::from(offset) + u64::from(width))
             }
-            Entry::Addressed(it) => it.open().map(|it| it.offsets()),
+            Entry::Addressed(it) => it.open(broadcast).map(|it| it.offsets()),
         }
     }
 }
@@ -265,14 +273,25 @@ pub struct CommandDecoder<'a> {
 }
 
 impl<'a> CommandDecoder<'a> {
-    /// `None` if the command is garbled.
+    /// Who sent the command, unless that is garbled.
     #[inline]
-    pub fn decode(&mut self, record: Record<'a>) -> Option<Placed<'a>> {
-        let Record { partition, sender, head, bytes } = record;
+    pub(super) fn principal(&mut self, record: Record<'a>) -> Option<Principal> {
+        self.sender_of(record).map(|it| it.principal)
+    }
+
+    #[inline(always)]
+    fn sender_of(&mut self, Record { sender, .. }: Record<'a>) -> Option<Sender> {
         if !std::ptr::eq(sender, self.encoded_sender) {
             (self.encoded_sender, self.sender) = (sender, Sender::decode(sender));
         }
-        let Sender { unbatcher, conn, principal, client, floor } = self.sender?;
+        self.sender
+    }
+
+    /// `None` if the command is garbled.
+    #[inline]
+    pub fn decode(&mut self, record: Record<'a>) -> Option<Placed<'a>> {
+        let Record { partition, head, bytes, .. } = record;
+        let Sender { unbatcher, conn, principal, client, floor } = self.sender_of(record)?;
         let PlacedHead { tag, seq, offset, width } = PlacedHead::decode(head)?;
         let reply_to = ReplyTo { unbatcher, conn, tag };
         let command = Command { reply_to, principal, client, seq, floor, width, bytes };
