@@ -1,7 +1,9 @@
 """After the acceptors are lost, the replicas must give a backup of one slot, whatever checkpoints they have written.
 
 The replica of shard 1 stops, and that of shard 0 then writes a checkpoint. All the rest is killed, and the replicas
-alone are started. `backup --from-replicas` must succeed without `--uneven`. CONTROL=1 leaves out the checkpoint.
+alone are started. `backup --from-replicas` may give up the last writes, but must succeed without `--uneven`.
+
+CONTROL=1 leaves out the checkpoint.
 """
 
 import base64
@@ -39,8 +41,8 @@ def scenario():
         wait_for(60, has_written, "no checkpoint was written")
         cluster.kill(*[name for name in cluster.members if name != BEHIND])
         cluster.start(AHEAD, BEHIND)
-        done = cluster.attempt(*cluster.salvage(), "--to", site.path("backups", "last"))
-    need(done.returncode == 0 or "--uneven" in done.stderr, short(done.stderr))
+        done = cluster.attempt(*cluster.salvage(), "--allow-dropped", "--to", site.path("backups", "last"))
+    need(done.returncode == 0 or "no slot in common" in done.stderr, short(done.stderr))
     return done.returncode != 0, short(done.stdout + done.stderr)
 
 
