@@ -43,6 +43,11 @@ We considered giving each hold a position, so that a replica keeps only what its
 
 Keeping the journal for a minute after every load is simpler than a file of archives. But it costs clusters that have no archive, and does not cover a rolling restart during an archiver's outage.
 
+## A new shard's first move
+
+A shard whose first move begins before it has a base cannot be replayed across that move. We tried taking a base from before the move, from the files that its replicas keep until they have fetched the partitions.
+With the archiver paused until the move had begun, that took no such base, and left a gap in three runs of three, where the code without it left none in three. We did not find out why, and left it out.
+
 ## Measured
 
 On four cores of a busy machine, with the `quick` profile, once each. The bugs' own scripts gave these.

@@ -10,4 +10,7 @@
 
 **Test.** The replica's `a_checkpoint_that_is_quicker_than_a_save_leaves_no_hole_in_the_journal`. The planted bug `manifest-overtakes-the-journal` takes the fix out.
 
+`replicas_keep_a_bounded_journal_for_an_absent_archiver_and_then_it_leaves_a_gap` then failed in two runs of four, since there was no gap. Its twelve rounds of writes can end about when the first base's hold does, so we
+infer that this bug had given it its gap. It now writes until every replica says that it has dropped the slot, for at most a minute.
+
 **Cost.** A manifest waits for one save, and looks every 20 ms.

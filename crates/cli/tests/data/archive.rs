@@ -2,8 +2,12 @@
 
 use std::fs;
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
+use gridlog_client::admin::{self, ReplicaReader};
 use gridlog_cluster::Layout;
+use gridlog_protocol::wire::catch_up::{Answer, Question};
+use gridlog_protocol::{ShardId, Slot};
 
 use crate::backup::{fill_bulk, wait_for_checkpoints};
 use crate::bucket::Bucket;
@@ -61,6 +65,18 @@ pub async fn catch_up(site: &Site, status: impl Fn() -> Command) -> Window {
     })
     .await;
     last.unwrap()
+}
+
+/// Whether some replica has not dropped the slot that follows. It asks as an archive that needs nothing.
+async fn is_journal_kept_after(site: &Site, slot: u64) -> bool {
+    let (membership, mut is_kept) = (admin::membership(&site.cluster).await.unwrap(), false);
+    for node in membership.replicas_of(ShardId(0)) {
+        let mut replica = ReplicaReader::call(&site.cluster, &membership, node).await.unwrap();
+        let question = Question::Follow { archive: 0, stored: Slot::MAX, after: Some(Slot(slot)) };
+        is_kept |=
+            replica.ask(question, ReplicaReader::PATIENCE).await.unwrap() != Answer::Replaced;
+    }
+    is_kept
 }
 
 /// Whether both shards have a base from `slot` on.
@@ -175,8 +191,10 @@ async fn replicas_keep_a_bounded_journal_for_an_absent_archiver_and_then_it_leav
     site.run("mkdir /v");
     let before = catch_up(&site, status).await;
     drop(archiver);
-    // Far more journal than state, so that no replica keeps it all.
-    for _ in 0..12 {
+    // Far more journal than state, so that no replica keeps it all once the base's hold has ended.
+    let (stopped_at, began) = (present(&site).await, Instant::now());
+    while is_journal_kept_after(&site, stopped_at).await {
+        assert!(began.elapsed() < Duration::from_secs(60), "a replica keeps all its journal");
         fill_bulk(&site.files).await;
         site.files.delete_all("/bulk").await.unwrap();
     }
