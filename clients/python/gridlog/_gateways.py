@@ -166,6 +166,15 @@ class Gateway:
             self._has_replaced = True
             self._dial()
 
+    def _let_fork_close(self, link: Link) -> None:
+        """gRPC can end a blocking call only with its channel."""
+
+        def close() -> None:
+            self._replace(link)
+            link.channel.close()
+
+        READERS.interrupt_with(close)
+
     def _may_be_resolving(self, link: Link) -> bool:
         """A new channel would throw away a lookup that is under way."""
         is_new = link.made_at > max(self._answered_at, time.monotonic() - LONGEST_CHECK)
@@ -262,6 +271,7 @@ class Gateway:
             self._trust.examine_gateway(deadline)
             if link.roots != self._trust.roots:
                 link = self._dial()
+        self._let_fork_close(link)
         try:
             timeout = deadline - time.monotonic()
             health = health_pb2_grpc.HealthStub(link.channel)
@@ -276,9 +286,9 @@ class Gateway:
                 raise errors.OtherCluster(f"{self.address} {TOO_OLD}") from error
             raise errors.Unavailable(f"{self.address}: {error.details()}") from error
         except ValueError as error:
-            if not self.is_closed:
+            if not self.is_closed and link is self._link():
                 raise
-            raise Closed("the client is closed") from error
+            raise self._closed() from error
         self._answered_at = time.monotonic()
         is_serving = report.status == health_pb2.HealthCheckResponse.SERVING
         may_compare = is_serving or self._cluster.headers()
@@ -341,6 +351,7 @@ class Gateway:
 
     def _attempt(self, method: str, request: Any, deadline: float) -> Any:
         link = self.check(deadline)
+        self._let_fork_close(link)
         self._attempts.append(None)
         try:
             # A call that is alone is quicker without the stream's threads, but a fork cannot end it.
@@ -367,12 +378,18 @@ class Gateway:
             self._disbelieve_if_revoked(link)
             raise self.verdict(error) from error
         except ValueError as error:
-            if not self.is_closed:
+            if not self.is_closed and link is self._link():
                 raise
             # Another thread closed the channel, and the request may have been sent by then.
-            raise errors.Unknown("the client was closed during the call") from error
+            raise errors.Unknown(f"{self._closed()} during the call") from error
         finally:
             self._attempts.pop()
+
+    def _closed(self) -> errors.Unavailable:
+        """The error for a channel that has been closed."""
+        if self.is_closed:
+            return Closed("the client was closed")
+        return errors.Unavailable("a fork has closed the connection")
 
     def stream_on(self, link: Link) -> SharedStream:
         if link.shared and (stream := link.shared[0]).obsolete_at == math.inf:
@@ -382,7 +399,7 @@ class Gateway:
                 try:
                     link.shared[:] = [SharedStream(link.channel, self._cluster)]
                 except ValueError as error:
-                    raise Closed("the client is closed") from error
+                    raise self._closed() from error
                 except RuntimeError as error:
                     # gRPC would go on as if the channel had the thread that serves its streams.
                     self._dial()

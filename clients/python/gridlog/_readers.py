@@ -4,12 +4,12 @@ import contextlib
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import grpc
 
-from ._shared import end_idle_streams, end_streams
+from ._shared import FORK_PATIENCE, end_idle_streams, end_streams
 
 if TYPE_CHECKING:
     from ._gateways import Gateway
@@ -36,12 +36,12 @@ class Readers:
         self._changed = threading.Condition()
         self._reads: dict[Any, Read] = {}
         self._forks, self._has_timer = 0, False
-        # The threads that are making a call.
-        self._callers: set[int] = set()
+        # The threads that are making a call, and how to cut each short.
+        self._callers: dict[int, Callable[[], None] | None] = {}
 
     @contextlib.contextmanager
     def calling(self) -> Iterator[None]:
-        """Surrounds any other use of gRPC. A fork waits for it, and cuts a long poll short."""
+        """Surrounds any other use of gRPC. A fork waits for it, or cuts it short."""
         if (me := threading.get_ident()) in self._callers:
             yield
             return
@@ -49,13 +49,17 @@ class Readers:
             with self._changed:
                 while self._forks:
                     self._changed.wait()
-                self._callers.add(me)
+                self._callers[me] = None
             yield
         finally:
             with self._changed:
-                self._callers.discard(me)
+                self._callers.pop(me, None)
                 if self._forks:
                     self._changed.notify_all()
+
+    def interrupt_with(self, interrupt: Callable[[], None]) -> None:
+        """Says how a fork can end this thread's call. It must be `calling`."""
+        self._callers[threading.get_ident()] = interrupt
 
     def read(self, stream: Any, gateway: "Gateway") -> Any:
         """The stream's next response, or None at its end."""
@@ -97,9 +101,15 @@ class Readers:
             for stream in self._reads:
                 stream.cancel()
             # A signal's handler may fork on a thread that is reading.
-            me = threading.get_ident()
-            while self._callers - {me} or any(it.thread != me for it in self._reads.values()):
+            me, until = threading.get_ident(), time.monotonic() + FORK_PATIENCE
+            while self._callers.keys() - {me} or any(
+                it.thread != me for it in self._reads.values()
+            ):
                 end_idle_streams()
+                # Every other call is held back meanwhile, and renewals of leases among them.
+                for thread, interrupt in self._callers.copy().items():
+                    if interrupt and thread != me and time.monotonic() > until:
+                        interrupt()
                 self._changed.wait(LONGEST_SILENCE / 50)
         end_streams()
 

@@ -31,7 +31,7 @@ EXPIRY_PERIOD = 0.02
 # A stream has threads, so it ends when it has been idle for this long. One that has been refused is
 # not asked for again within the same time.
 IDLE_TIMEOUT = 1.0
-# A fork waits this long for the answers to a stream's calls. Their callers then send them again.
+# A fork waits this long for the answers to calls. Their callers then send them again.
 FORK_PATIENCE = 1.0
 # A call with this many seconds left is sent without a timeout.
 FOREVER = 1e6

@@ -2,12 +2,16 @@
 
 import os
 import signal
+import threading
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import LONG
 
-from gridlog import errors
+from gridlog import Client, errors
+from gridlog._gateways import Gateway
+from gridlog.v1 import namespace_pb2 as pb
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 
@@ -58,3 +62,23 @@ def test_a_lease_stays_with_the_process_that_took_it(files):
         join(fork(let_go))
         assert lease.held
         pytest.raises(errors.LeaseHeld, files.set_attr, "/acme/file")
+
+
+def test_a_fork_cuts_a_stuck_call_short_and_it_goes_again(new_cluster, monkeypatch):
+    cluster, ask, is_stuck = new_cluster(), Gateway._ask, threading.Event()
+
+    def freeze_and_ask(gateway, link, method, request, timeout):
+        if method == "Import" and not is_stuck.is_set():
+            cluster.gateways[0].send_signal(signal.SIGSTOP)
+            is_stuck.set()
+        return ask(gateway, link, method, request, timeout)
+
+    monkeypatch.setattr(Gateway, "_ask", freeze_and_ask)
+    entries = [pb.NewEntry(directory="/acme", name="file", kind=pb.KIND_FILE)]
+    with Client(cluster.addresses, timeout=LONG) as files, ThreadPoolExecutor(1) as thread:
+        # An import's one attempt gets all its time, so a fork that waited for it would fail it.
+        importing = thread.submit(files.import_entries, "/acme", entries)
+        assert is_stuck.wait(LONG)
+        join(fork(lambda: None))
+        cluster.gateways[0].send_signal(signal.SIGCONT)
+        assert importing.result().created == 1
