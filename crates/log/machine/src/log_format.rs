@@ -61,7 +61,7 @@ impl Draft {
     /// Release 0.4.0 has this draft, so it never changes.
     const OF_FORMAT_6: Draft = Draft(4);
     /// Raise this with each change to format 7, until that is released.
-    pub const OURS: Draft = Draft(5);
+    pub const OURS: Draft = Draft(6);
 
     /// The draft in which this build writes `format`. Earlier formats have no drafts.
     pub fn of(format: LogFormat) -> Option<Draft> {
