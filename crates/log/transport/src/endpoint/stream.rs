@@ -11,7 +11,7 @@ use super::mailboxes::Local;
 use super::outbox::Outbox;
 use super::socket::Socket;
 use crate::local::Verdict;
-use crate::tls::{Holder, Introduction, Peer, Signature, Tls};
+use crate::tls::{Holder, Introduction, Peer, RulesVersion, Signature, Tls};
 
 /// Enough that one write carries a good-sized batch.
 pub const LINK_TLS_BUFFER_BYTES: usize = 256 << 10;
@@ -27,6 +27,9 @@ pub struct Stream {
     /// Otherwise, those of a local socket go through this.
     pub local: Option<Local>,
     tls: Option<Box<rustls::Connection>>,
+    is_lent: bool,
+    /// Those under which a caller's handshake began.
+    rules: RulesVersion,
     peer: Option<Box<Peer>>,
     /// What a local client has signed.
     signature: Option<Arc<OnceLock<Signature>>>,
@@ -44,6 +47,8 @@ impl Stream {
             socket,
             delegated: None,
             tls: None,
+            is_lent: false,
+            rules: RulesVersion::default(),
             peer: None,
             signature: None,
             has_verdict: false,
@@ -53,6 +58,7 @@ impl Stream {
 
     /// Starts TLS as the side that was called.
     pub fn accept_tls(&mut self, tls: &Tls, format: LogFormat) -> Result<(), rustls::Error> {
+        self.rules = tls.rules_version();
         let config = match self.socket.is_local() {
             true => {
                 tls.local_server_config(self.signature.insert(Arc::default()).clone(), format)?
@@ -66,6 +72,22 @@ impl Stream {
         let mut session = session.into();
         session.set_buffer_limit(Some(LINK_TLS_BUFFER_BYTES));
         self.tls = Some(Box::new(session));
+    }
+
+    /// Takes out the session for a [step](super::handshakes), if its handshake has not ended.
+    pub fn lend_handshake(&mut self) -> Option<Box<rustls::Connection>> {
+        let session = self.tls.take_if(|it| it.is_handshaking());
+        self.is_lent = session.is_some();
+        session
+    }
+
+    pub fn take_back(&mut self, session: Box<rustls::Connection>) {
+        (self.tls, self.is_lent) = (Some(session), false);
+    }
+
+    /// The socket must not be read meanwhile.
+    pub fn is_lent(&self) -> bool {
+        self.is_lent
     }
 
     pub fn use_small_buffer(&mut self) {
@@ -132,7 +154,8 @@ impl Stream {
     /// The other side's certificate, once the handshake has ended.
     pub fn peer(&mut self) -> Option<&mut Peer> {
         if self.peer.is_none() {
-            self.peer = Peer::of(self.tls.as_ref()?).map(Box::new);
+            self.peer =
+                Peer::of(self.tls.as_ref()?).map(|it| Box::new(it.verified_under(self.rules)));
         }
         self.peer.as_deref_mut()
     }
@@ -158,21 +181,13 @@ impl Stream {
     /// The plain text of bytes that were [`read`](Self::read).
     pub fn decrypt<'a>(
         &mut self,
-        mut wire: &'a [u8],
+        wire: &'a [u8],
         plain: &'a mut Vec<u8>,
     ) -> Result<&'a [u8], Hangup> {
         let Some(tls) = &mut self.tls else { return Ok(wire) };
         plain.clear();
         self.framing_bytes += wire.len();
-        while !wire.is_empty() && tls.read_tls(&mut wire)? > 0 {
-            let end = plain.len() + tls.process_new_packets()?.plaintext_bytes_to_read();
-            while plain.len() < end {
-                let record = tls.reader().into_first_chunk()?;
-                let count = record.len();
-                plain.extend_from_slice(record);
-                tls.reader().consume(count);
-            }
-        }
+        decrypt_with(tls, wire, plain)?;
         self.framing_bytes = self.framing_bytes.saturating_sub(plain.len());
         Ok(plain)
     }
@@ -213,6 +228,25 @@ impl Stream {
             }
         }
     }
+}
+
+/// Appends the plain text of `wire`. During a handshake, this is where the signatures are made and checked.
+#[inline]
+pub fn decrypt_with(
+    tls: &mut rustls::Connection,
+    mut wire: &[u8],
+    plain: &mut Vec<u8>,
+) -> Result<(), Hangup> {
+    while !wire.is_empty() && tls.read_tls(&mut wire)? > 0 {
+        let end = plain.len() + tls.process_new_packets()?.plaintext_bytes_to_read();
+        while plain.len() < end {
+            let record = tls.reader().into_first_chunk()?;
+            let count = record.len();
+            plain.extend_from_slice(record);
+            tls.reader().consume(count);
+        }
+    }
+    Ok(())
 }
 
 fn unless_blocked(outcome: io::Result<usize>) -> io::Result<Option<usize>> {

@@ -41,6 +41,11 @@ impl Peer {
         Peer::new(chain, RulesVersion::default())
     }
 
+    /// Spares the first [`check`](Self::check) its signatures, if `rules` have held since before the handshake.
+    pub(crate) fn verified_under(self, rules: RulesVersion) -> Peer {
+        Peer { accepted: rules, ..self }
+    }
+
     /// Certificates that no handshake of this process has verified. The first [`check`](Self::check) does.
     pub(super) fn unverified(chain: Vec<CertificateDer<'static>>) -> Option<Peer> {
         Peer::new(chain, RulesVersion { verifier: usize::MAX, ..Default::default() })
