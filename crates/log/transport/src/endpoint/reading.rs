@@ -3,11 +3,10 @@
 use std::collections::VecDeque;
 
 use gridlog_flow::FairQueue;
-use gridlog_protocol::price;
 use gridlog_protocol::wire::trust::Trust;
+use gridlog_protocol::{Cost, price};
 
 use super::connection::{Key, Party};
-use super::handshakes::{Done, Handshakes, Step};
 use super::hangup::Hangup;
 use super::links::Link;
 use super::strangers::Source;
@@ -43,9 +42,8 @@ pub struct Readable {
 }
 
 impl Readable {
-    /// Whether none can be read, if there is room for so many steps of handshakes.
-    pub fn is_idle(&self, handshakes: usize) -> bool {
-        self.links.iter().all(VecDeque::is_empty) && (self.strangers.is_empty() || handshakes == 0)
+    pub fn is_empty(&self) -> bool {
+        self.links.iter().all(VecDeque::is_empty) && self.strangers.is_empty()
     }
 
     fn len(&self, share: usize) -> usize {
@@ -87,37 +85,23 @@ impl Endpoint {
     pub(super) fn read_round(&mut self, handler: &mut impl Handler) {
         let mut buffers = std::mem::take(&mut self.buffers);
         buffers.wire.resize(LARGEST_READ_BYTES, 0);
+        let bytes_before = self.traffic.bytes_in;
         self.read_share(URGENT_LINKS, usize::MAX, &mut buffers, handler);
         self.read_share(BULKY_LINKS, usize::MAX, &mut buffers, handler);
-        self.serve_clients(&mut buffers, handler);
-        while let Some(done) = self.handshakes.as_mut().and_then(Handshakes::take_done) {
-            let (_, key) = done.0.caller;
-            if let Err(why) = self.finish_step(done, handler) {
-                self.close(key, why);
-            }
-        }
-        self.read_share(STRANGERS, self.room_for_handshakes(), &mut buffers, handler);
+        let for_links = price::WIRE_BYTE * (self.traffic.bytes_in - bytes_before) as usize;
+        let for_clients = self.serve_clients(&mut buffers, handler);
+        let handshakes = self.handshakes_beside(for_links + for_clients);
+        self.read_share(STRANGERS, handshakes, &mut buffers, handler);
         self.buffers = buffers;
     }
 
-    pub(super) fn room_for_handshakes(&self) -> usize {
-        self.handshakes.as_ref().map_or(usize::MAX, Handshakes::room)
-    }
-
-    fn finish_step(
-        &mut self,
-        (step, plain): Done,
-        handler: &mut impl Handler,
-    ) -> Result<(), Hangup> {
-        let Step { caller: caller @ (_, key), session, wire } = step;
-        if !self.strangers.contains_key(&caller) {
-            return Ok(());
+    /// Nobody can be charged for a TLS handshake, since it is what tells who is calling. So
+    /// handshakes get about as much of a round as all other `work`, and at least one step.
+    fn handshakes_beside(&self, work: Cost) -> usize {
+        match self.tls {
+            Some(_) => (work / price::HANDSHAKE_STEP).max(1),
+            None => usize::MAX,
         }
-        self.connections[key].stream.take_back(session);
-        let plain = plain?;
-        self.mark_dirty(key);
-        let bytes = self.read_greeting(key, &plain)?;
-        self.take_frames(key, bytes, wire.len(), handler)
     }
 
     fn read_share(
@@ -150,41 +134,14 @@ impl Endpoint {
     ) -> Result<(), Hangup> {
         // The key may have been reused for a client, which is read only in its tenant's turn.
         let is_due = |party| !matches!(party, Party::Client(_));
-        if !self
-            .connections
-            .get(key)
-            .is_some_and(|it| it.readable && is_due(it.party) && !it.stream.is_lent())
-        {
+        if !self.connections.get(key).is_some_and(|it| it.readable && is_due(it.party)) {
             return Ok(());
         }
         let count = self.read_socket(key, wire)?;
         if count == 0 {
             return Ok(());
         }
-        let wire = &wire[..count];
-        if self.connections[key].party == Party::Stranger {
-            self.expect_tls(key, wire)?;
-            let connection = &mut self.connections[key];
-            if let Some(handshakes) = &mut self.handshakes
-                && let Some(session) = connection.stream.lend_handshake()
-            {
-                let caller = (connection.since, key);
-                handshakes.begin(Step { caller, session, wire: wire.to_vec() });
-                return Ok(());
-            }
-        }
-        let bytes = self.peel(key, wire, plain)?;
-        self.take_frames(key, bytes, count, handler)
-    }
-
-    /// `bytes` are what is left of the `count` that were read, without TLS and the handshake.
-    fn take_frames(
-        &mut self,
-        key: Key,
-        bytes: &[u8],
-        count: usize,
-        handler: &mut impl Handler,
-    ) -> Result<(), Hangup> {
+        let bytes = self.peel(key, &wire[..count], plain)?;
         self.deliver_notices(handler);
         let held_before = self.connections[key].frames.held_bytes();
         self.deliver(key, bytes, handler)?;
@@ -263,6 +220,9 @@ impl Endpoint {
         plain: &'a mut Vec<u8>,
     ) -> Result<&'a [u8], Hangup> {
         let party = self.connections[key].party;
+        if party == Party::Stranger {
+            self.expect_tls(key, wire)?;
+        }
         let bytes = self.decrypt(key, wire, plain)?;
         match party {
             Party::Stranger => self.read_greeting(key, bytes),

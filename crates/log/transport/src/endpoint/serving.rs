@@ -48,11 +48,15 @@ impl Turn {
 }
 
 impl Endpoint {
-    /// Gives connections their turns until the round is over.
-    pub(super) fn serve_clients(&mut self, buffers: &mut Buffers, handler: &mut impl Handler) {
+    /// Gives connections their turns until the round is over, and returns what the turns cost.
+    pub(super) fn serve_clients(
+        &mut self,
+        buffers: &mut Buffers,
+        handler: &mut impl Handler,
+    ) -> Cost {
         let mut spent = Cost::ZERO;
         if self.now < self.serve_clients_at {
-            return;
+            return spent;
         }
         for _ in 0..self.tenants.waiting.len().min(ROUND_SOCKETS) {
             let budget = self.limits.client_round.saturating_sub(spent);
@@ -66,6 +70,7 @@ impl Endpoint {
         }
         let rest = spent * self.limits.client_rest_factor;
         self.serve_clients_at = self.now + Duration::from_nanos(rest.as_nanos());
+        spent
     }
 
     fn take_turn(

@@ -27,7 +27,6 @@ pub struct Stream {
     /// Otherwise, those of a local socket go through this.
     pub local: Option<Local>,
     tls: Option<Box<rustls::Connection>>,
-    is_lent: bool,
     /// Those under which a caller's handshake began.
     rules: RulesVersion,
     peer: Option<Box<Peer>>,
@@ -47,7 +46,6 @@ impl Stream {
             socket,
             delegated: None,
             tls: None,
-            is_lent: false,
             rules: RulesVersion::default(),
             peer: None,
             signature: None,
@@ -72,22 +70,6 @@ impl Stream {
         let mut session = session.into();
         session.set_buffer_limit(Some(LINK_TLS_BUFFER_BYTES));
         self.tls = Some(Box::new(session));
-    }
-
-    /// Takes out the session for a [step](super::handshakes), if its handshake has not ended.
-    pub fn lend_handshake(&mut self) -> Option<Box<rustls::Connection>> {
-        let session = self.tls.take_if(|it| it.is_handshaking());
-        self.is_lent = session.is_some();
-        session
-    }
-
-    pub fn take_back(&mut self, session: Box<rustls::Connection>) {
-        (self.tls, self.is_lent) = (Some(session), false);
-    }
-
-    /// The socket must not be read meanwhile.
-    pub fn is_lent(&self) -> bool {
-        self.is_lent
     }
 
     pub fn use_small_buffer(&mut self) {
@@ -181,13 +163,21 @@ impl Stream {
     /// The plain text of bytes that were [`read`](Self::read).
     pub fn decrypt<'a>(
         &mut self,
-        wire: &'a [u8],
+        mut wire: &'a [u8],
         plain: &'a mut Vec<u8>,
     ) -> Result<&'a [u8], Hangup> {
         let Some(tls) = &mut self.tls else { return Ok(wire) };
         plain.clear();
         self.framing_bytes += wire.len();
-        decrypt_with(tls, wire, plain)?;
+        while !wire.is_empty() && tls.read_tls(&mut wire)? > 0 {
+            let end = plain.len() + tls.process_new_packets()?.plaintext_bytes_to_read();
+            while plain.len() < end {
+                let record = tls.reader().into_first_chunk()?;
+                let count = record.len();
+                plain.extend_from_slice(record);
+                tls.reader().consume(count);
+            }
+        }
         self.framing_bytes = self.framing_bytes.saturating_sub(plain.len());
         Ok(plain)
     }
@@ -228,25 +218,6 @@ impl Stream {
             }
         }
     }
-}
-
-/// Appends the plain text of `wire`. During a handshake, this is where the signatures are made and checked.
-#[inline]
-pub fn decrypt_with(
-    tls: &mut rustls::Connection,
-    mut wire: &[u8],
-    plain: &mut Vec<u8>,
-) -> Result<(), Hangup> {
-    while !wire.is_empty() && tls.read_tls(&mut wire)? > 0 {
-        let end = plain.len() + tls.process_new_packets()?.plaintext_bytes_to_read();
-        while plain.len() < end {
-            let record = tls.reader().into_first_chunk()?;
-            let count = record.len();
-            plain.extend_from_slice(record);
-            tls.reader().consume(count);
-        }
-    }
-    Ok(())
 }
 
 fn unless_blocked(outcome: io::Result<usize>) -> io::Result<Option<usize>> {
