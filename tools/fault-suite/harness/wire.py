@@ -12,7 +12,7 @@ import time
 HANDSHAKE = open("crates/log/transport/src/handshake.rs").read()
 VERSION = int(re.search(r"WIRE_VERSION: u16 = (\d+)", HANDSHAKE)[1])
 # The oldest and the newest log format that is served.
-FORMATS = bytes([4, 5])
+FORMATS = bytes([5, 6])
 # A request with the tag 2, and its refusal.
 OPEN_SESSION, UNAVAILABLE = b"\x09\2", b"\1\2\1"
 CONFIRM_SESSION = 12

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use gridlog_protocol::wire::packed::pack;
-use gridlog_protocol::wire::value::{Batch, Body, Stamp, Value};
-use gridlog_protocol::{ClusterId, LogFormat, LogId, ShardId, Slot};
+use gridlog_protocol::wire::value::{Batch, Body, ShardRecords, Stamp, Value};
+use gridlog_protocol::{ClusterId, LogFormat, LogId, NodeId, ShardId, Slot};
 use gridlog_storage::checkpoint::{Files, Journal, Owner, is_damage};
 use gridlog_storage::fs::PageFault;
 use gridlog_storage::{File, Fs, MemFs};
@@ -348,7 +348,9 @@ fn padding_counts_as_disk_space_but_not_as_slots() {
 
 #[test]
 fn what_packing_has_saved_is_counted_again_after_a_restart() {
-    let batch = Batch { broadcast: vec![7; 4000].into(), ..Batch::default() };
+    let (shard, responder, commands) = (OWNER.shard, NodeId(0), vec![7; 4000].into());
+    let batch =
+        Batch { by_shard: vec![ShardRecords { shard, responder, commands }], ..Batch::default() };
     let body = Body::Batches(pack(vec![batch], LogFormat::V6));
     let (fs, value) = (MemFs::new(), Value { stamp: Stamp::default(), body });
     let owner_opens =

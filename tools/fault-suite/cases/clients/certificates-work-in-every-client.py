@@ -122,9 +122,11 @@ class Trials:
         for name, form in FORMS:
             for holder, names in NAMES.items():
                 certs, config = self.copy(cluster, usual)
-                stem = certify(site.path(holder + "-own"), form, [*USAGES, names], lower if form.get("below") else f"{usual}/ca")
-                key = shell("openssl", "pkey", "-in", f"{stem}.key", *(["-traditional"] if form.get("traditional") else []))
-                write(f"{certs}/{holder}.pem", read(f"{stem}.pem") + (read(f"{lower}.pem") if form.get("below") else "") + key)
+                issuer = lower if form.get("below") else f"{usual}/ca"
+                stem = certify(site.path(f"own-{holder}"), form, [*USAGES, names], issuer)
+                key = shell("openssl", "pkey", "-in", f"{stem}.key", *["-traditional"] * ("traditional" in form))
+                chain = read(f"{stem}.pem") + (read(f"{lower}.pem") if issuer == lower else "")
+                write(f"{certs}/{holder}.pem", chain + key)
                 if holder == "shop":
                     if self.in_rust(f"client {name}", cluster, config, form):
                         self.in_others(f"client {name}", address, certs, form)
@@ -156,7 +158,7 @@ def scenario():
     with cluster:
         getattr(trials, PART)(cluster, address, usual)
     say("\n".join(trials.wrong))
-    return bool(trials.wrong), "; ".join(trials.wrong) or f"{trials.count} trials of {len(FORMS)} forms went as the table says"
+    return bool(trials.wrong), "; ".join(trials.wrong) or f"{trials.count} trials went as the table says"
 
 
 main(scenario)

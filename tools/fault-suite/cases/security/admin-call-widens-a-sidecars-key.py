@@ -1,8 +1,8 @@
 """A sidecar's key must not keep the rights of an administrator or a gateway that once called it.
 
-The key submits deletes in an administrator's session. They must not run with a proof that has no time, with a gateway's,
-or with one that is too old or too far ahead. With a proof that has seconds left, one must run, and none after those.
-CONTROL=1 gives only that last proof.
+The key submits deletes in an administrator's session. They must not run with an administrator's or a gateway's proof
+that has no time, is too old or is too far ahead. With a proof that has seconds left, one must run, and none after
+those. CONTROL=1 gives only that last proof.
 """
 
 import time

@@ -19,7 +19,8 @@ def scenario():
         cluster.run("backup", "--to", place)
         cluster.run("restore", "--from", place, "--check")
         if CONTROL:
-            parts = (it for it in glob.glob(f"{place}/**", recursive=True) if os.path.isfile(it) and "manifest.json" not in it)
+            files = filter(os.path.isfile, glob.glob(f"{place}/**", recursive=True))
+            parts = [it for it in files if not it.endswith("manifest.json")]
             with open(max(parts, key=os.path.getsize), "ab") as part:
                 part.write(b"x")
         else:

@@ -6,6 +6,7 @@ The client must not send it a request. CONTROL=1 uses gridlog's Python client.
 import subprocess
 
 import grpc
+
 from harness.authorities import python_client, python_stat
 from harness.case import CONTROL, main, need
 from harness.cluster import ONE_OF_EACH, Launched

@@ -28,7 +28,7 @@ def scenario():
     cluster.run("mkdir", "/acme")
     nodes, certs, stolen = cluster.nodes(), cluster.dir + "/certs", "batcher-1"
     wiped = max(name for name in nodes if name.startswith("proxy"))
-    line = wire.Line(nodes["batcher-0"]["address"], certs, stolen)
+    line = wire.Line(nodes["batcher-0"]["address"], certs, "admin")
     old_id = line.membership().names[stolen]
     remove_unrevoked(cluster, stolen, "--force")
     time.sleep(3)

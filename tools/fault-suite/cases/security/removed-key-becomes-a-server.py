@@ -24,8 +24,8 @@ def scenario():
     targets = [node["address"] for name, node in cluster.nodes().items() if name.startswith("batcher")]
     time.sleep(1)
 
-    # A removed key may read the membership, which tells it the log and the next ID.
-    forged = wire.Line(targets[0], certs, stolen).membership()
+    # A removed node is sent the membership, which tells it the log and the next ID.
+    forged = wire.Line(targets[0], certs, "admin").membership()
     epoch, claimed = forged.epoch, forged.next_id + (50 if CONTROL else 0)
     forged.epoch, forged.next_id = epoch + 1000, forged.next_id + 100
     proxy = wire.blob(stolen) + wire.blob("127.0.0.1:9") + wire.blob("127.0.0.1:10") + wire.var(0, 1, 2, 0)
@@ -35,7 +35,7 @@ def scenario():
 
     def send(address):
         try:
-            link = wire.Line(address, certs, stolen, claimed, wire.Line(address, certs, stolen))
+            link = wire.Line(address, certs, stolen, claimed, wire.Line(address, certs, "admin"))
             while not stop.is_set():
                 link.socket.sendall(message * 256)
         except (OSError, wire.Refused):

@@ -5,8 +5,9 @@ The node starts a second before the others answer. The thief speaks under its ow
 that node still trusts, and the node would pass the forged membership on. `member remove` has revoked the
 key in the file that all nodes share. CONTROL=1 leaves the node running during the removal.
 
-UNREVOKED=1 tests the limit. The absent node has a ca.pem of its own, so the command must name its host, and the key
-must still work there until that file is replaced. It sends no forgery, whose success is no promise.
+With UNREVOKED=1 the absent node has a ca.pem of its own, so the command must name its host. Once it has heard of the
+removal it must refuse the key, and `health` must warn until that file is replaced. It sends no forgery, whose success
+is no promise.
 """
 
 import os
@@ -41,12 +42,13 @@ def without_the_revocation():
             return True, f"the command does not name just the host of {away}: {short(said)}"
         cluster.start(away)
         wait_for(30, lambda: cluster.node(away).get("up"), f"{away} did not start")
+        within(10, lambda: not is_heard(cluster, away, certs, stolen))
         heard = [it for it in cluster.members if it != stolen and is_heard(cluster, it, certs, stolen)]
-        if heard != [away] or "revocation_missing" not in cluster.health()[1]:
+        if heard or "revocation_missing" not in cluster.health()[1]:
             return True, f"the key works at {heard}, and `health` has {cluster.health()[1]}"
         os.rename(shutil.copy(f"{certs}/ca.pem", cluster.root), cluster.path(away, "certs", "ca.pem"))
-        has_ended = within(10, lambda: not is_heard(cluster, away, certs, stolen)) and within(30, cluster.is_well)
-        return not has_ended, f"the key worked only at {away}, and the new file {'ended' if has_ended else 'left'} that"
+        has_ended = within(30, cluster.is_well)
+        return not has_ended, f"the key works nowhere, and the new file {'ended' if has_ended else 'left'} the warning"
 
 
 def scenario():

@@ -33,7 +33,7 @@ def scenario():
 
     def send(address):
         try:
-            link = wire.Line(address, certs, stolen, old_id, wire.Line(address, certs, stolen))
+            link = wire.Line(address, certs, stolen, old_id, wire.Line(address, certs, "admin"))
             while not stop.wait(1 if CONTROL else 0):
                 link.socket.sendall(message)
         except (OSError, wire.Refused):

@@ -1,6 +1,7 @@
 """Clients of both releases use a sidecar through `upgrade finish`, and then through a restart of every server.
 
-No request may fail. Afterwards each must still use the sidecar.
+No request may fail. Afterwards each must still use the sidecar, except the old release's administrator. Its proof would
+never lapse, so it must be served by the other batchers.
 """
 
 from harness.case import main, need, within
@@ -34,8 +35,11 @@ def scenario():
                 client.must("set_attr", path=f"{client.volumes[1]}/0", size=0)
             return cluster.node("sidecar-0")["counts"].get("writes_admitted", 0) >= before + 20
 
+        old_admin = clients.pop("old-admin")
         away = [name for name, it in clients.items() if not within(40, lambda it=it: uses_sidecar(it))]
-        return bool(away), f"no request failed, and these have left the sidecar: {away}"
+        if uses_sidecar(old_admin):
+            return True, "the sidecar still speaks for an administrator whose proof has no time"
+        return bool(away), f"no request failed, and these others have left the sidecar: {away}"
 
 
 main(scenario)
