@@ -67,6 +67,7 @@ impl<'a> Plan<'a> {
             is_any_state_accepted: false,
             are_contents_assumed: false,
             format: membership.format,
+            attempts: Default::default(),
         }
     }
 

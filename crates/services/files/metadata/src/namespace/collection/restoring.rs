@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gridlog_machine::PartitionId;
 use gridlog_machine::parts::Restoring;
+use gridlog_machine::{LogFormat, PartitionId};
 
 use crate::api::{Collection, Op, decode_command, partition_of, volume_of};
 use crate::namespace::Namespace;
@@ -48,9 +48,9 @@ impl Restoring for Namespace {
         let (mut present, mut exposed) = (BTreeMap::new(), BTreeMap::new());
         for (volume, asked) in commands.iter().filter_map(|it| collect_set(it)) {
             let then = self.disposal.collecting.get(volume).copied();
-            // Whether or not an `off` was refused, the next `on` is taken to have lost the floor.
+            // Whether or not an `off` was refused, the next `on` is taken to have lost the floor, as in format 6.
             let now = present.entry(volume).or_insert(then);
-            *now = asked.map(|it| it.replacing(*now));
+            *now = asked.map(|it| it.replacing(*now, LogFormat::V6));
             if !then.is_some_and(|it| exposes(it, age)) {
                 exposed.extend(now.filter(|&it| exposes(it, age)).map(|it| (volume, it)));
             }
