@@ -70,7 +70,7 @@ class BlobStore:
     def _drop(self, path: str) -> None:
         """It goes to the volume's trash, since a rollback may have moved a finished file here."""
         with contextlib.suppress(errors.NotFound, errors.LeaseHeld):
-            self.files.delete(path)
+            self.files.delete(path, recursive=True)
 
     def _drop_abandoned_uploads(self) -> None:
         orphans = set(os.listdir(self.staged))

@@ -8,7 +8,7 @@
 
 **Fix.** A restore with warnings is refused after its replay and before its generation is recorded, unless it has `--assume-contents`. The flag has the meaning that it has for `rollback`.
 
-- An archive's moment is as old as the archive goes on after it, since the old site's collectors ended with it. So the newest moment is never refused.
+- An archive's moment is as old as the archive goes on after it, since the old site's collectors ended with it. So the newest moment is never refused. That belief was wrong: see [restore-takes-an-archives-end-for-the-collectors](restore-takes-an-archives-end-for-the-collectors.md).
 - `Sequel` reads the later journal of the shards that had the restored partitions, and gives the machine the commands that it asks for. The file service follows each volume's `collect_set`s from its state at the moment.
 - A plain backup and a gap cannot show later commands, and the restore says so.
 

@@ -26,4 +26,4 @@
 **Cost.** One sync of a local file for each command that has files with data. A million such files took 1.01 to 1.25 s against 1.01 to 1.11 s, and their repeat 8.8 to 11.0 s against 7.4 to 8.4 s.
 Ten files took 0.05 to 0.12 s with both. That is three alternating runs on eight busy cores, of a build without link-time optimization against release 0.4.0. A listing without data keeps no notes.
 
-**Where it stops.** Without notes, an earlier run goes unseen if every file with data in the listing's first command has left. Two runs at the same time do not see each other's later notes.
+**Where it stops.** Without notes, an earlier run goes unseen if each of the first 4,096 files with data has left. Two runs at the same time do not see each other's later notes.

@@ -157,3 +157,16 @@ def test_an_abandoned_upload_keeps_its_contents_while_it_is_in_the_trash(new_clu
         assert not list(files.list("/acme/.uploads"))
         files.undelete(report, "/acme/report")
         assert collector.read("/acme/report") == b"contents"
+
+
+def test_a_directory_among_the_uploads_does_not_stop_the_collector(new_cluster, tmp_path):
+    cluster = new_cluster("--plain")
+    cluster.run("collect", "on", "/acme")
+    with gridlog.Client(cluster.addresses, timeout=LONG) as files:
+        store = BlobStore(files, "/acme", tmp_path / "acme")
+        for contents in b"first", b"second":
+            store.write("/acme/report", contents)
+        files.mkdir("/acme/.uploads/folder")
+        files.create("/acme/.uploads/folder/file")
+        BlobStore(files, "/acme", tmp_path / "acme", lease_s=-3600).collect(0)
+        assert len(list(store.blobs.iterdir())) == 1

@@ -12,9 +12,14 @@ use crate::harness::{Shell, eventually};
 const IMPORT: &str = "import list --into /v";
 
 fn shell_with_listing(files: usize) -> Shell {
+    shell_with_data(files, 0)
+}
+
+fn shell_with_data(files: usize, digits: usize) -> Shell {
     let shell = Shell::with_cluster("--plain");
     let record = |number: usize| {
-        let (path, data) = (path_of(number), BASE64_STANDARD.encode(format!("blob-{number}")));
+        let (path, data) =
+            (path_of(number), BASE64_STANDARD.encode(format!("blob-{number:0digits$}")));
         let record = json!({"path": path, "kind": "file", "mode": 0o644, "owner": 0, "mtime_ms": 1, "data": data});
         format!("{record}\0")
     };
@@ -94,4 +99,27 @@ fn without_the_notes_of_an_earlier_import_no_missing_file_with_data_is_made() {
     // Another volume of that name has never had the files.
     shell.run("rm -r /v");
     assert!(shell.run(IMPORT).contains("created 12 entries"));
+}
+
+#[test]
+fn without_notes_it_looks_beyond_its_first_command() {
+    let shell = shell_with_data(3000, 1000);
+    shell.run(IMPORT);
+    fs::remove_dir_all(shell.path(".state")).unwrap();
+    shell.run("mv /v/000 /v/renamed");
+    assert_eq!(withheld(&shell), Vec::from_iter((0..1000).map(path_of)));
+}
+
+#[test]
+fn the_notes_of_a_stopped_import_do_not_hide_one_that_went_on_elsewhere() {
+    let shell = shell_with_listing(30_000);
+    shell.run("quota set /v --names 10000");
+    shell.fail(IMPORT, "a quota would be exceeded");
+    shell.run("quota set /v");
+    let mut elsewhere = shell.command(&format!("{IMPORT} --remake"));
+    assert!(
+        elsewhere.env("XDG_STATE_HOME", shell.path("other")).output().unwrap().status.success()
+    );
+    shell.run("mv /v/029/029999 /v/renamed");
+    assert_eq!(withheld(&shell), ["029/029999"]);
 }

@@ -1,5 +1,7 @@
 //! A restore is refused if a collector may have erased the contents of the files that it brings back.
 
+use std::time::Duration;
+
 use crate::archive::{Archiver, catch_up};
 use crate::site::{Site, sharded};
 
@@ -63,8 +65,29 @@ async fn an_archive_shows_each_volume_that_collected_too_soon_after_the_moment()
         assert!(exposed.iter().all(is_named) && !safe.iter().any(is_named), "{said}");
         assert!(!said.contains("lacks commands"), "{said}");
     }
-    site.run("restore --from vault --at latest --dir new --generation 1");
+    let (is_done, said) =
+        said_by(&site, "restore --from vault --at latest --dir new --generation 1");
+    assert!(is_done && said.contains("warning: /bare collects"), "{said}");
     site.run(&format!(
         "restore --from vault --at slot:{moment} --dir old --generation 2 --assume-contents"
     ));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_moment_grows_older_after_its_archive_has_ended() {
+    const FLOOR: Duration = Duration::from_secs(10);
+    let mut site = Site::with_long_journals(&sharded(1)).await;
+    site.run("mkdir /v");
+    site.run(&format!("collect on /v --floor {}s", FLOOR.as_secs()));
+    let archiver = Archiver::start(site.command("archive run --to vault"));
+    let status = || site.command("archive status vault");
+    let moment = catch_up(&site, status).await.last;
+    site.run("mkdir /v/later");
+    catch_up(&site, status).await;
+    drop(archiver);
+    site.nodes.kill_all();
+
+    tokio::time::sleep(FLOOR).await;
+    let restore = format!("restore --from vault --at slot:{moment} --dir new --generation 1");
+    site.refuses(&restore, "/v collects with a floor of 10 s");
 }

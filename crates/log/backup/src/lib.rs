@@ -178,8 +178,8 @@ pub enum Error {
     )]
     OtherState { shard: ShardId, slot: Slot },
     #[error(
-        "{}\nNothing was restored, and no generation was used. Choose a later moment, or if those \
-         contents are still there or you accept their loss, add --assume-contents",
+        "{}\nNothing was restored. If those contents are still there or you accept their loss, run the \
+         same command with --assume-contents. Otherwise begin again from a later moment",
         .0.iter().map(|it| it.escape_debug().to_string()).collect::<Vec<_>>().join("\n")
     )]
     ContentsInDoubt(Vec<String>),

@@ -247,10 +247,7 @@ impl Manifest {
 
     /// The ID of the original cluster, from which the one that was copied may have been restored.
     pub(crate) fn origin(&self) -> String {
-        let Config { cluster, restored, .. } = self.config();
-        restored
-            .and_then(|restored| restored.origin)
-            .unwrap_or_else(|| format!("{:016x}", cluster.0))
+        self.config().origin()
     }
 
     /// Makes `config` that of a cluster which begins where this backup ends, in the generation of a

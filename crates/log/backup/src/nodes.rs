@@ -75,7 +75,7 @@ pub async fn restore<S: StateMachine>(
         }
         let replayed =
             write_checkpoints::<S>(place, manifest, config, &targets, &scratch, progress).await?;
-        match replayed.warnings.is_empty() || manifest.are_contents_assumed {
+        match replayed.warnings.is_empty() || replayed.is_newest || manifest.are_contents_assumed {
             true => Ok(replayed),
             false => Err(Error::ContentsInDoubt(replayed.warnings)),
         }

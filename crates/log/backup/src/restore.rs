@@ -59,6 +59,8 @@ pub struct Replayed {
     pub warnings: Vec<String>,
     /// Whether later commands that the place does not have might have given it more to say.
     pub may_lack_warnings: bool,
+    /// Whether it is an archive's newest moment, which no warning stops.
+    pub(crate) is_newest: bool,
 }
 
 /// Says which format a part should have.
@@ -269,7 +271,6 @@ impl Replay<'_> {
         recipients.finish(global, manifest.slot)?;
         let disputed = repairs.map(Repairs::into_report).unwrap_or_default();
         warnings.extend(sequel.remaining_warnings::<S>());
-        let may_lack_warnings = sequel.is_incomplete;
         Ok(Replayed {
             disputed,
             last_position,
@@ -277,7 +278,8 @@ impl Replay<'_> {
             is_partial,
             passed_over,
             warnings,
-            may_lack_warnings,
+            may_lack_warnings: sequel.is_incomplete,
+            is_newest: sequel.is_newest,
         })
     }
 

@@ -207,6 +207,12 @@ impl Config {
         self.restored.as_ref().map(|restored| restored.slot).unwrap_or_default()
     }
 
+    /// The ID of the original cluster, from which this one may have been restored.
+    pub fn origin(&self) -> String {
+        let origin = self.restored.as_ref().and_then(|restored| restored.origin.clone());
+        origin.unwrap_or_else(|| format!("{:016x}", self.cluster.0))
+    }
+
     pub fn generation(&self) -> Generation {
         self.restored.as_ref().map(|restored| restored.generation).unwrap_or_default()
     }

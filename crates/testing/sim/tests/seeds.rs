@@ -132,7 +132,7 @@ fn any_slot_of_an_archive_restores_to_the_state_that_the_cluster_had() {
 #[test]
 fn an_upgrade_in_the_middle_of_a_storm_keeps_every_promise() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
-    let campaign = run_seeds(simulate_upgrade, 0..200, threads, |_| {});
+    let campaign = run_seeds(simulate_upgrade, 0..300, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
     assert!(campaign.reach["upgrades_of_a_begun_log"].seeds > 100, "{campaign}");
 }

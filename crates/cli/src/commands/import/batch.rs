@@ -9,7 +9,7 @@ use gridlog_metadata::api::{self, Answer, Imported, MAX_NUMBER, Op};
 use gridlog_metadata::{ImportBatch, ImportItem, NewEntry};
 use gridlog_protocol::codec;
 
-use super::destination::Destination;
+use super::destination::{Destination, cannot_import};
 use super::dropped::{Dropped, Reason};
 use super::existing::reconcile;
 use super::listing::Extent;
@@ -77,7 +77,7 @@ impl Batch {
     /// Returns how many entries it created. It goes on past those that can never be created, and
     /// fails on an error that an operator can remove, such as a quota.
     pub async fn run(&self, to: &Destination) -> anyhow::Result<u64> {
-        if !to.withholds_any_of(self) {
+        if !to.withholds_any() {
             return import_by_owner(to, &self.entries).await;
         }
         let rest = self.entries().filter(|&(directory, entry)| !to.withholds(directory, entry));
@@ -152,12 +152,11 @@ async fn import_all(to: &Destination, mut remaining: ImportBatch) -> anyhow::Res
 
 /// Returns `None` if the batch is too wide for one command, and must be divided.
 async fn import(to: &Destination, batch: &ImportBatch) -> anyhow::Result<Option<Imported>> {
-    let failed = || format!("cannot import into {}", escape::word(batch.op().path()));
     match to.execute(batch).await? {
         Ok(Answer::Imported(imported)) => Ok(Some(imported)),
         Ok(_) => bail!(Error::Unreadable),
         Err(Error::Failed(Failure::ImportTooWide)) if batch.len() > 1 => Ok(None),
-        Err(error) => Err(error).with_context(failed),
+        Err(error) => Err(error).with_context(|| cannot_import(batch.op().path())),
     }
 }
 

@@ -1,7 +1,7 @@
 //! The volume that a batch goes to, with the notes that keep a file's `data` from being given twice.
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
@@ -12,10 +12,9 @@ use anyhow::Context;
 use gridlog_client::{Error, Namespace, Position};
 use gridlog_metadata::api::Answer;
 use gridlog_metadata::{ImportBatch, NewEntry};
-use gridlog_protocol::ClusterId;
 
 use super::batch::{Batch, entries_of};
-use super::earlier::{Earlier, present_files};
+use super::earlier::{Earlier, Withheld};
 use super::notes::{Fingerprint, Noted, Notes};
 use crate::common::eprintln;
 use crate::escape;
@@ -23,16 +22,17 @@ use crate::escape;
 /// The feed records a volume only for some minutes after its last watch.
 const WATCH_EVERY: Duration = Duration::from_secs(60);
 
-#[derive(Clone)]
 pub struct Destination {
     pub namespace: Namespace,
-    /// `None` for a batch without files that have data.
-    volume: Option<NotedVolume>,
+    /// `None` for a batch without files that have data, and for a user without a state folder.
+    notes: Option<Arc<Notes>>,
+    watched: Option<Position>,
+    withheld: HashSet<Fingerprint>,
 }
 
-#[derive(Clone)]
 struct NotedVolume {
-    earlier: Arc<Earlier>,
+    /// `None` with `--remake`.
+    earlier: Option<Earlier>,
     notes: Option<Arc<Notes>>,
     /// The position of the last watch, and when that began. `None` once a watch has failed.
     watched: Option<(Position, Instant)>,
@@ -40,7 +40,8 @@ struct NotedVolume {
 
 pub struct Destinations {
     namespace: Namespace,
-    cluster: ClusterId,
+    /// The ID of the original cluster, since a restore keeps the files and the IDs of their volumes.
+    origin: String,
     /// It is made for the first file with data.
     folder: OnceCell<Option<PathBuf>>,
     is_remaking: bool,
@@ -49,56 +50,78 @@ pub struct Destinations {
 
 impl Destinations {
     /// With `is_remaking`, earlier imports are not looked for.
-    pub fn new(namespace: Namespace, cluster: ClusterId, is_remaking: bool) -> Destinations {
-        Destinations {
-            namespace,
-            cluster,
-            folder: OnceCell::new(),
-            is_remaking,
-            volumes: HashMap::new(),
+    pub fn new(namespace: Namespace, origin: String, is_remaking: bool) -> Destinations {
+        let (folder, volumes) = (OnceCell::new(), HashMap::new());
+        Destinations { namespace, origin, folder, is_remaking, volumes }
+    }
+
+    /// Each batch must pass this before [`of`](Self::of). See [`Earlier::look_at`].
+    pub async fn look_at(&mut self, batch: &Batch) -> anyhow::Result<bool> {
+        if !batch.has_data {
+            return Ok(false);
         }
+        let path = batch.volume();
+        if !self.volumes.contains_key(path) {
+            self.volumes.insert(path.into(), self.open(path).await?);
+        }
+        let earlier = self.volumes.get_mut(path).and_then(|it| it.earlier.as_mut());
+        let Some(earlier) = earlier else { return Ok(false) };
+        earlier.look_at(&self.namespace, batch).await.with_context(|| cannot_import(path))
     }
 
     pub async fn of(&mut self, batch: &Batch) -> anyhow::Result<Destination> {
         let (namespace, path) = (self.namespace.clone(), batch.volume());
-        if !batch.has_data {
-            return Ok(Destination { namespace, volume: None });
-        }
-        let mut volume = match self.volumes.remove(path) {
-            Some(volume) => volume,
-            None => self.open(batch).await?,
+        let Some(volume) = self.volumes.get_mut(path).filter(|_| batch.has_data) else {
+            let withheld = HashSet::new();
+            return Ok(Destination { namespace, notes: None, watched: None, withheld });
         };
-        if volume.watched.is_some_and(|it| it.1.elapsed() >= WATCH_EVERY) {
+        let is_due = volume.watched.is_some_and(|it| it.1.elapsed() >= WATCH_EVERY);
+        if is_due {
             volume.watched = watch(&namespace, path).await;
         }
-        self.volumes.insert(path.into(), volume.clone());
-        Ok(Destination { namespace, volume: Some(volume) })
+        let mut withheld = Withheld::default();
+        if let Some(earlier) = &mut volume.earlier {
+            if is_due {
+                earlier.follow_feed(&namespace, path).await;
+            }
+            withheld =
+                earlier.judge(&namespace, batch).await.with_context(|| cannot_import(path))?;
+        }
+        let (notes, watched) = (volume.notes.clone(), volume.watched.map(|it| it.0));
+        if let Some(notes) = notes.as_ref().filter(|_| !withheld.newly_settled.is_empty()) {
+            let count = withheld.newly_settled.len();
+            let noted = notes.sent(withheld.newly_settled, watched);
+            noted.and_then(|it| notes.answered(it, count)).with_context(|| unwritable(notes))?;
+        }
+        Ok(Destination { namespace, notes, watched, withheld: withheld.all })
     }
 
-    async fn open(&self, batch: &Batch) -> anyhow::Result<NotedVolume> {
-        let (namespace, path) = (&self.namespace, batch.volume());
-        let failed = || format!("cannot import into {}", escape::word(path));
-        let id = namespace.stat(path).await.with_context(failed)?.id;
-        // In this order, the files of an import that runs beside this one are in the notes.
-        let present = present_files(namespace, batch).await.with_context(failed)?;
+    async fn open(&self, path: &str) -> anyhow::Result<NotedVolume> {
+        let id = self.namespace.stat(path).await.with_context(|| cannot_import(path))?.id;
+        let watched = watch(&self.namespace, path).await;
         let (mut notes, mut noted) = (None, Noted::default());
-        let folder = self.folder.get_or_init(|| make_folder(self.cluster));
+        let folder = self.folder.get_or_init(|| make_folder(&self.origin));
         if let Some(folder) = folder.as_ref().map(|it| it.join(id.to_string())) {
             let unusable = || format!("cannot use the notes in {}", folder.display());
             notes = Some(Notes::begin(&folder).with_context(unusable)?);
             noted = Noted::read(&folder).with_context(unusable)?;
         }
-        let earlier = match self.is_remaking {
-            true => Earlier::default(),
-            false => Earlier::new(namespace, path, noted, &present).await,
-        };
-        Ok(NotedVolume { earlier: Arc::new(earlier), notes, watched: watch(namespace, path).await })
+        let earlier = (!self.is_remaking).then(|| Earlier::new(noted, watched.map(|it| it.0)));
+        Ok(NotedVolume { earlier, notes, watched })
     }
 }
 
+pub fn cannot_import(volume: &str) -> String {
+    format!("cannot import into {}", escape::word(volume))
+}
+
+fn unwritable(notes: &Notes) -> String {
+    format!("cannot write to {}", notes.path().display())
+}
+
 /// Makes the folder for a cluster's notes. Without one, the next run goes by the files that it finds.
-fn make_folder(cluster: ClusterId) -> Option<PathBuf> {
-    let folder = gridlog_backup::state_folder().map(|it| it.join(format!("imports-{cluster}")));
+fn make_folder(origin: &str) -> Option<PathBuf> {
+    let folder = gridlog_backup::state_folder().map(|it| it.join(format!("imports-{origin}")));
     let made = folder.filter(|it| DirBuilder::new().recursive(true).mode(0o700).create(it).is_ok());
     if made.is_none() {
         eprintln!(
@@ -114,26 +137,23 @@ async fn watch(namespace: &Namespace, volume: &str) -> Option<(Position, Instant
 }
 
 impl Destination {
-    /// See [`Earlier::withholds`].
+    /// Whether this entry must not be sent, since it could be made for the second time.
     pub fn withholds(&self, directory: &str, entry: NewEntry<'_>) -> bool {
-        self.volume.as_ref().is_some_and(|it| it.earlier.withholds(directory, entry))
+        Fingerprint::of(directory, entry).is_some_and(|it| self.withheld.contains(&it))
     }
 
-    pub fn withholds_any_of(&self, batch: &Batch) -> bool {
-        self.volume.is_some() && batch.entries().any(|it| self.withholds(it.0, it.1))
+    pub fn withholds_any(&self) -> bool {
+        !self.withheld.is_empty()
     }
 
     /// Sends one command. The outer error is that of the notes.
     pub async fn execute(&self, batch: &ImportBatch) -> anyhow::Result<Result<Answer, Error>> {
-        let Some(NotedVolume { notes: Some(notes), watched, .. }) = &self.volume else {
-            return Ok(self.namespace.execute(batch.op()).await);
-        };
-        let unwritable = || format!("cannot write to {}", notes.path().display());
+        let Some(notes) = &self.notes else { return Ok(self.namespace.execute(batch.op()).await) };
         let files = Vec::from_iter(entries_of(batch).map(|it| Fingerprint::of(it.0, it.1)));
         let (writer, sent) = (notes.clone(), files.iter().copied().flatten().collect());
-        let watched = watched.map(|it| it.0);
+        let watched = self.watched;
         let writing = tokio::task::spawn_blocking(move || writer.sent(sent, watched));
-        let command = writing.await?.with_context(unwritable)?;
+        let command = writing.await?.with_context(|| unwritable(notes))?;
 
         let outcome = self.namespace.execute(batch.op()).await;
         let entries = match outcome {
@@ -142,7 +162,7 @@ impl Destination {
             _ => return Ok(outcome),
         };
         let reached = files.iter().take(entries).flatten().count();
-        notes.answered(command, reached).with_context(unwritable)?;
+        notes.answered(command, reached).with_context(|| unwritable(notes))?;
         Ok(outcome)
     }
 }

@@ -7,6 +7,7 @@ use gridlog_metadata::api::{Attributes, Details, Kind, Xattrs};
 use serde::Deserialize;
 use serde_json::json;
 
+use super::doubt::has_joined_lines;
 use super::dropped::Reason;
 use crate::json::{self, Base64};
 
@@ -62,7 +63,12 @@ pub fn write_record(
 ) -> io::Result<()> {
     let Attributes { kind, size, mode, owner, group, mtime_ms, .. } = *found;
     let target = details.target(kind);
-    if !has_id && details.xattrs.is_empty() && (target.is_some() || details.data.is_empty()) {
+    let is_bare = details.xattrs.is_empty() && (target.is_some() || details.data.is_empty());
+    // `import` would refuse the plain form of such a name.
+    let text = [path, target.unwrap_or_default()];
+    let is_misleading =
+        text.iter().any(|it| it.contains('\n')) && has_joined_lines(text.join("//").as_bytes());
+    if !has_id && is_bare && !is_misleading {
         let letter = match kind {
             Kind::File => 'f',
             Kind::Directory => 'd',

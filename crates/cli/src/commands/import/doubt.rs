@@ -28,9 +28,7 @@ impl Doubt {
         if record.starts_with(b"/") && has_columns {
             return Some(Doubt::Columns);
         }
-        let mut later_lines = record.split(|&it| it == b'\n').skip(1);
-        // Slashes alone may only close the record of a name that ends with a newline.
-        if later_lines.any(|line| line.iter().any(|&it| it != b'/') && is_record(line)) {
+        if has_joined_lines(record) {
             return Some(Doubt::JoinedLines);
         }
         if !record.starts_with(b"/") && is_out_of_step(record, path) {
@@ -41,6 +39,12 @@ impl Doubt {
         }
         (is_line && path.trim_ascii() != path).then_some(Doubt::StraySpace)
     }
+}
+
+pub fn has_joined_lines(record: &[u8]) -> bool {
+    let mut later_lines = record.split(|&it| it == b'\n').skip(1);
+    // Slashes alone may only close the record of a name that ends with a newline.
+    later_lines.any(|line| line.iter().any(|&it| it != b'/') && is_record(line))
 }
 
 /// How many digits a number has before and after its point.

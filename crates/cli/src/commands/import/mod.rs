@@ -102,7 +102,7 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let client = runtime.block_on(async { cluster.client() }).with_timeout(args.timeout);
     let namespace = Namespace::from(client.clone());
-    let destinations = Destinations::new(namespace.clone(), config.load()?.cluster, args.remake);
+    let destinations = Destinations::new(namespace.clone(), config.load()?.origin(), args.remake);
     let sender = Sender::new(namespace, destinations, bar);
     let into = args.into.trim_end_matches('/');
     let spreader = runtime.block_on(Spreader::plan(cluster, &args.listing, terminator, into));
@@ -210,7 +210,7 @@ impl Import {
             }
         };
         self.send_unfinished().await?;
-        self.sender.settle(0).await?;
+        self.sender.flush().await?;
         end
     }
 
@@ -237,7 +237,7 @@ impl Import {
             }
             if is_due {
                 self.send_unfinished().await?;
-                self.sender.settle(0).await?;
+                self.sender.flush().await?;
                 self.spreader.declare(volume).await;
             }
         }

@@ -29,7 +29,7 @@ pub fn has_data(entry: NewEntry<'_>) -> bool {
 }
 
 /// A hash of a file's path and data.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 8]);
 
 impl Fingerprint {

@@ -20,12 +20,16 @@ use crate::common::eprintln;
 use crate::escape;
 
 const BATCHES_IN_FLIGHT: usize = 8;
+/// This bounds the memory of a listing in which few files have data.
+const MOST_WAITING: usize = 64;
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Sender {
     namespace: Namespace,
     destinations: Destinations,
     bar: ProgressBar,
+    /// Sections of one volume that wait for more of the listing. See [`Destinations::look_at`].
+    waiting: Vec<Section>,
     in_flight: VecDeque<JoinHandle<anyhow::Result<(Section, Destination, u64)>>>,
     reported: Instant,
     created: u64,
@@ -47,8 +51,17 @@ pub struct Totals {
 
 impl Sender {
     pub fn new(namespace: Namespace, destinations: Destinations, bar: ProgressBar) -> Sender {
-        let (in_flight, reported) = (VecDeque::new(), Instant::now());
-        Sender { namespace, destinations, bar, in_flight, reported, created: 0, dropped: 0 }
+        let (waiting, in_flight, reported) = (Vec::new(), VecDeque::new(), Instant::now());
+        Sender {
+            namespace,
+            destinations,
+            bar,
+            waiting,
+            in_flight,
+            reported,
+            created: 0,
+            dropped: 0,
+        }
     }
 
     /// Makes a volume unless it exists. Returns it as dropped if it cannot be made as listed.
@@ -81,17 +94,37 @@ impl Sender {
         if section.batch.is_empty() && section.dropped.is_empty() {
             return Ok(());
         }
-        self.settle(if section.batch.must_follow { 0 } else { BATCHES_IN_FLIGHT - 1 }).await?;
-        let to = self.destinations.of(&section.batch).await?;
-        self.in_flight.push_back(tokio::spawn(async move {
-            let created = section.batch.run(&to).await?;
-            Ok((section, to, created))
-        }));
+        if self.waiting.last().is_some_and(|it| it.batch.volume() != section.batch.volume()) {
+            self.send_waiting().await?;
+        }
+        let should_wait = self.destinations.look_at(&section.batch).await?;
+        self.waiting.push(section);
+        if !should_wait || self.waiting.len() >= MOST_WAITING {
+            self.send_waiting().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until every section has been sent and accounted for.
+    pub async fn flush(&mut self) -> anyhow::Result<()> {
+        self.send_waiting().await?;
+        self.settle(0).await
+    }
+
+    async fn send_waiting(&mut self) -> anyhow::Result<()> {
+        for section in std::mem::take(&mut self.waiting) {
+            self.settle(if section.batch.must_follow { 0 } else { BATCHES_IN_FLIGHT - 1 }).await?;
+            let to = self.destinations.of(&section.batch).await?;
+            self.in_flight.push_back(tokio::spawn(async move {
+                let created = section.batch.run(&to).await?;
+                Ok((section, to, created))
+            }));
+        }
         Ok(())
     }
 
     /// Waits until at most `leaving` batches are in flight.
-    pub async fn settle(&mut self, leaving: usize) -> anyhow::Result<()> {
+    async fn settle(&mut self, leaving: usize) -> anyhow::Result<()> {
         while self.in_flight.len() > leaving {
             let (sections, created_all) = self.next_group().await?;
             for (mut section, to) in sections {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::{StreamExt, stream};
-use gridlog_protocol::{PartitionId, ShardId, Slot, StateMachine};
+use gridlog_protocol::{Epoch, Generation, PartitionId, ShardId, Slot, StateMachine};
 
 use super::segment::{Packed, Segment};
 use super::timeline::{Extent, Timeline};
@@ -15,72 +15,114 @@ use crate::{Error, Manifest, Place};
 
 const SEGMENTS_AT_ONCE: usize = 8;
 
-/// The partition that a later command concerns, if it bears on a restore.
-type Concerned = fn(&[u8]) -> Option<PartitionId>;
+/// A timeline that has commands from after the moment.
+#[derive(Clone, Copy)]
+struct Later<'a> {
+    timeline: &'a Timeline,
+    generation: Generation,
+    /// The partition that a command concerns, if it bears on a restore.
+    concerned: fn(&[u8]) -> Option<PartitionId>,
+}
+
+/// A command, after its place in the order of all.
+type Placed = ((Generation, Slot), Vec<u8>);
 
 #[derive(Default)]
 pub(crate) struct Sequel {
-    /// From the moment to an archive's newest one, or from a plain backup to now.
+    /// From the moment to now, since the end of an archive does not show that its cluster ended there.
     age: Duration,
-    /// The later commands that bear on a restore, each with its slot.
-    commands: BTreeMap<PartitionId, Vec<(Slot, Vec<u8>)>>,
+    /// The later commands that bear on a restore.
+    commands: BTreeMap<PartitionId, Vec<Placed>>,
     /// Whether there may be others, as after a plain backup or in a gap.
     pub is_incomplete: bool,
+    /// Whether the moment is the newest of its timeline.
+    pub is_newest: bool,
 }
 
 impl Sequel {
-    /// Reads the archive's later journal of each shard that has had any of the wanted partitions.
+    /// Reads what an archive has after the moment: the rest of its timeline, and the timelines of later
+    /// generations of the same original cluster.
     pub async fn of<S: StateMachine>(
         place: &Place,
         manifest: &Manifest,
         is_wanted: impl Fn(PartitionId) -> bool,
     ) -> Result<Sequel, Error> {
         let Some(calls) = S::PARTS.restoring else { return Ok(Sequel::default()) };
-        let Some(name) = manifest.timeline() else {
-            let taken = UNIX_EPOCH + Duration::from_millis(manifest.taken_ms);
-            let age = taken.elapsed().unwrap_or_default();
-            return Ok(Sequel { age, is_incomplete: true, ..Sequel::default() });
+        let taken = UNIX_EPOCH + Duration::from_millis(manifest.taken_ms);
+        let mut sequel = Sequel { age: taken.elapsed().unwrap_or_default(), ..Sequel::default() };
+        let Some(own) = manifest.timeline() else {
+            return Ok(Sequel { is_incomplete: true, ..sequel });
         };
-        let (mut timeline, mut sequel) =
-            (Timeline::read(place, name, Extent::Newest).await?, Sequel::default());
-        // The later commands count whether or not their moments can be proven.
-        timeline.accept_unproven();
-        let Some(newest) = timeline.newest().filter(|&it| it > manifest.slot) else {
-            return Ok(sequel);
-        };
-        let newest_ms = timeline.newest_segment().map_or(0, |it| it.latest_ms);
-        sequel.age = Duration::from_millis(newest_ms.saturating_sub(manifest.taken_ms));
-        if manifest.are_contents_assumed {
-            return Ok(sequel);
-        }
-        // For each shard, the first slot from which it has had a wanted partition.
-        let mut starts = BTreeMap::new();
-        let epochs = timeline.objects.epochs.range(manifest.membership().epoch..);
-        for (_, (since, placement)) in epochs {
-            for shard in owners_of(&placement.map, &is_wanted) {
-                starts.entry(shard).or_insert(manifest.slot.max(*since).next());
+        for name in Timeline::names_in(place).await? {
+            let mut timeline = Timeline::read(place, &name, Extent::Newest).await?;
+            // A restore that believes only proven bases has no later moment to choose.
+            sequel.is_newest |= name == own && timeline.newest() == Some(manifest.slot);
+            // The later commands count whether or not their moments can be proven.
+            timeline.accept_unproven();
+            let Some(config) = timeline.manifests.values().next().map(Manifest::config) else {
+                continue;
+            };
+            let is_descendant = config.origin() == manifest.origin()
+                && config.generation() > manifest.config().generation();
+            let after = if name == own {
+                sequel.is_newest |= timeline.newest() <= Some(manifest.slot);
+                // This host's clock may be behind.
+                let newest_ms = timeline.newest_segment().map_or(0, |it| it.latest_ms);
+                let archived = Duration::from_millis(newest_ms.saturating_sub(manifest.taken_ms));
+                sequel.age = sequel.age.max(archived);
+                (manifest.membership().epoch, manifest.slot)
+            } else if is_descendant {
+                (Epoch(0), config.restored.as_ref().map(|it| it.slot).unwrap_or_default())
+            } else {
+                continue;
+            };
+            if !manifest.are_contents_assumed {
+                let later = Later {
+                    timeline: &timeline,
+                    generation: config.generation(),
+                    concerned: calls.concerned,
+                };
+                sequel.read_timeline(later, after, &is_wanted).await?;
             }
-        }
-        let (_, (_, last)) =
-            timeline.objects.epochs.last_key_value().expect("a window has an epoch");
-        let last_owners = BTreeSet::from_iter(owners_of(&last.map, &is_wanted));
-        for (shard, first) in starts {
-            let next = sequel.read((place, name), shard, first, calls.concerned).await?;
-            sequel.is_incomplete |= last_owners.contains(&shard) && next <= newest;
         }
         sequel.commands.retain(|&id, _| is_wanted(id));
         sequel.commands.values_mut().for_each(|it| it.sort_by_key(|it| it.0));
         Ok(sequel)
     }
 
-    /// Reads a shard's journal from the slot `next` on, and returns the slot after its end.
-    async fn read(
+    /// Reads the journal after a slot, of each shard that has had any of the wanted partitions.
+    async fn read_timeline(
         &mut self,
-        (place, timeline): (&Place, &str),
+        later: Later<'_>,
+        (epoch, slot): (Epoch, Slot),
+        is_wanted: &impl Fn(PartitionId) -> bool,
+    ) -> Result<(), Error> {
+        let Some(newest) = later.timeline.newest().filter(|&it| it > slot) else { return Ok(()) };
+        let epochs = &later.timeline.objects.epochs;
+        // For each shard, the first slot from which it has had a wanted partition.
+        let mut starts = BTreeMap::new();
+        for (_, (since, placement)) in epochs.range(epoch..) {
+            for shard in owners_of(&placement.map, is_wanted) {
+                starts.entry(shard).or_insert(slot.max(*since).next());
+            }
+        }
+        let (_, (_, last)) = epochs.last_key_value().expect("a window has an epoch");
+        let last_owners = BTreeSet::from_iter(owners_of(&last.map, is_wanted));
+        for (shard, first) in starts {
+            let next = self.read_shard(later, shard, first).await?;
+            self.is_incomplete |= last_owners.contains(&shard) && next <= newest;
+        }
+        Ok(())
+    }
+
+    /// Reads a shard's journal from the slot `next` on, and returns the slot after its end.
+    async fn read_shard(
+        &mut self,
+        Later { timeline, generation, concerned }: Later<'_>,
         shard: ShardId,
         mut next: Slot,
-        concerned: Concerned,
     ) -> Result<Slot, Error> {
+        let (place, timeline) = (&timeline.place, &timeline.name);
         let folder = place.child(&format!("{timeline}/journal/{shard}"));
         let mut segments = Vec::new();
         for mut object in folder.objects_after(&Segment::name_before(next)).await? {
@@ -104,7 +146,10 @@ impl Sequel {
             {
                 visit_commands(shard, value, |command| {
                     if let Some(partition) = concerned(command) {
-                        self.commands.entry(partition).or_default().push((slot, command.into()));
+                        self.commands
+                            .entry(partition)
+                            .or_default()
+                            .push(((generation, slot), command.into()));
                     }
                 });
             }
