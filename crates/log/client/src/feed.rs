@@ -75,7 +75,7 @@ struct Round {
     spread_until: Position,
     /// After [`settle`](Self::settle) they are in order, each once, and none is beyond `through`.
     changes: Vec<(Position, Arc<[u8]>)>,
-    /// What `changes` take in memory, and the most that they may take if there are several.
+    /// What `changes` take in memory, and the most that they may take if they have several positions.
     bytes: usize,
     most_bytes: usize,
     through: Position,
@@ -124,7 +124,7 @@ impl<R: Reader> Feed<R> {
     }
 
     /// From now on, a round keeps only its first changes that fit in this much memory, and at least
-    /// one. Without a limit it may keep a page of every lane.
+    /// those of one position. Without a limit it may keep a page of every lane.
     pub fn limit_memory(&mut self, bytes: usize) {
         self.most_bytes = bytes;
     }
@@ -159,6 +159,9 @@ impl<R: Reader> Feed<R> {
     }
 
     /// The next changes, which may be none. It moves on only if it succeeds.
+    ///
+    /// A transaction gives one change for each different description of it. They have the same position,
+    /// are sorted by their bytes, and always come together.
     pub async fn advance<T>(
         &mut self,
         decode: impl Fn(&[u8]) -> Option<T>,
@@ -276,7 +279,7 @@ impl Round {
         // There is more to be had at once only if no lane is at its end sooner.
         let shortest = (self.through, self.more).min((page.through, page.more));
         (self.through, self.more) = shortest;
-        let before_bytes = self.bytes;
+        let (before_bytes, mut last) = (self.bytes, after);
         for entry in codec::decode_each(page.entries) {
             let Entry { position, change } = entry.map_err(|_| WatchError::Unreadable)?;
             if position <= after {
@@ -285,10 +288,11 @@ impl Round {
             if position > self.through {
                 break;
             }
-            if self.bytes - before_bytes > self.most_bytes {
+            if self.bytes - before_bytes > self.most_bytes && position > last {
                 (self.through, self.more) = (Position(position.0 - 1), true);
                 break;
             }
+            last = position;
             self.changes.push((position, change.into()));
             self.bytes += CHANGE_OVERHEAD_BYTES + change.len();
         }
@@ -307,19 +311,23 @@ impl Round {
     /// would hold too much.
     fn settle(&mut self) {
         // This sort finds the pages, which are in order already.
-        self.changes.sort_by_key(|it| it.0);
-        self.changes.dedup_by_key(|it| it.0);
+        self.changes.sort();
+        self.changes.dedup();
+        let mut kept = 0;
         self.bytes = 0;
-        self.changes.retain(|(position, change)| {
-            let bytes = self.bytes + CHANGE_OVERHEAD_BYTES + change.len();
-            if *position <= self.through && bytes > self.most_bytes && self.bytes > 0 {
+        for together in self.changes.chunk_by(|one, other| one.0 == other.0) {
+            let position = together[0].0;
+            let bytes: usize = together.iter().map(|it| CHANGE_OVERHEAD_BYTES + it.1.len()).sum();
+            if position > self.through {
+                break;
+            }
+            if self.bytes + bytes > self.most_bytes && kept > 0 {
                 (self.through, self.more) = (Position(position.0 - 1), true);
+                break;
             }
-            if *position <= self.through {
-                self.bytes = bytes;
-            }
-            *position <= self.through
-        });
+            (self.bytes, kept) = (self.bytes + bytes, kept + together.len());
+        }
+        self.changes.truncate(kept);
     }
 
     fn first_unheard(&self) -> Option<PartitionId> {
@@ -333,5 +341,47 @@ fn explain(miss: Miss, after: Position) -> WatchError {
         Miss::NotRecording | Miss::KeptAfter(..) => WatchError::Trimmed { after },
         Miss::EndsAt(end) => WatchError::Future { after, end },
         Miss::Spread => WatchError::Unreadable,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The changes of a round over these lanes' pages, and where it ends.
+    fn merged(pages: [&[(u64, &str)]; 2], most_bytes: usize) -> (Vec<(u64, String)>, u64) {
+        let mut round = Round::new(Scope::All, most_bytes);
+        for changes in pages {
+            let mut entries = Vec::new();
+            for &(at, change) in changes {
+                codec::append(
+                    &Entry { position: Position(at), change: change.as_bytes() },
+                    &mut entries,
+                );
+            }
+            let (entries, partitions) = (&entries[..], &[u8::MAX; PARTITION_MAP_BYTES][..]);
+            let (through, spread_until) = (Position(9), Position(0));
+            let page = feed::Page { through, more: false, entries, partitions, spread_until };
+            round.add(PartitionId(0), &codec::encode(&Ok::<_, Miss>(page)), Position(0)).unwrap();
+        }
+        round.settle();
+        let changes =
+            round.changes.iter().map(|(at, it)| (at.0, str::from_utf8(it).unwrap().into()));
+        (changes.collect(), round.through.0)
+    }
+
+    #[test]
+    fn each_description_of_a_transaction_comes_once_and_with_all_the_others() {
+        let one = &[(1, "b"), (1, "c"), (1, "d"), (5, "x"), (5, "z")][..];
+        let other = &[(1, "a"), (1, "c"), (5, "y")][..];
+        let all = [(1, "a"), (1, "b"), (1, "c"), (1, "d"), (5, "x"), (5, "y"), (5, "z")];
+        let all = all.map(|(at, it)| (at, String::from(it)));
+        for pages in [[one, other], [other, one]] {
+            for room in 0..=all.len() {
+                let expected =
+                    if room < all.len() { (all[..4].into(), 4) } else { (all.to_vec(), 9) };
+                assert_eq!(merged(pages, room * (CHANGE_OVERHEAD_BYTES + 1)), expected, "{room}");
+            }
+        }
     }
 }

@@ -130,7 +130,7 @@ struct Scan {
 }
 
 /// Merges `sources` in log order and appends what `filter` lets through. It stops after the
-/// position `through`, or once the work has reached `page_cost`.
+/// position `through`, or after the one at which the work has reached `page_cost`.
 fn merge<S: StateMachine>(
     sources: &[&Changes],
     after: Position,
@@ -142,21 +142,22 @@ fn merge<S: StateMachine>(
     let mut streams: Vec<_> = sources.iter().map(|changes| changes.after(after)).collect();
     let mut next_of = |index: usize| {
         let Entry { position, change } = streams[index].next()?;
-        (position <= through).then_some(Reverse((position, index, change)))
+        (position <= through).then_some(Reverse((position, change, index)))
     };
     let mut heads: BinaryHeap<_> = (0..sources.len()).filter_map(&mut next_of).collect();
-    let (mut cost, mut last, mut shown) = (0, after, Vec::new());
-    while let Some(Reverse((position, index, change))) = heads.pop() {
+    let (mut cost, mut last, mut last_change, mut shown) = (0, after, &[][..], Vec::new());
+    while let Some(Reverse((position, change, index))) = heads.pop() {
         heads.extend(next_of(index));
-        // A change with several topics is recorded under each, so skip the other copies.
-        if position == last {
+        // A change with several topics is recorded under each, so skip the other copies. But the
+        // participants of a transaction may each describe their own part.
+        if (position, change) == (last, last_change) {
             continue;
         }
-        if cost >= page_cost {
+        if cost >= page_cost && position > last {
             return Scan { cut_after: Some(last), cost };
         }
         cost += CHANGE_COST + (change.len() + filter.len()) as Cost;
-        last = position;
+        (last, last_change) = (position, change);
         shown.clear();
         (S::PARTS.feed.show_change)(filter, change, &mut shown);
         if !shown.is_empty() {

@@ -81,7 +81,7 @@ fn only_watched_partitions_record_and_only_from_then_on() {
 #[test]
 fn a_command_that_is_logged_twice_is_one_change() {
     let (mut cluster, client) = watched(1, 1, Scope::All);
-    for (seq, route) in [(1, one(1)), (1, one(1)), (2, two(1, 2)), (2, two(1, 2))] {
+    for (seq, route) in [(1, one(1)), (1, one(1)), (2, two(2, 3)), (2, two(2, 3))] {
         write(&mut cluster, client, seq, route);
         cluster.settle();
     }

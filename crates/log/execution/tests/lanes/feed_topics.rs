@@ -57,6 +57,17 @@ fn a_transaction_is_recorded_once_for_each_topic_and_at_its_home_if_that_takes_p
 }
 
 #[test]
+fn a_page_has_each_different_description_of_a_transaction_and_never_ends_among_them() {
+    let (mut cluster, client) = watched(1, 1, Scope::All);
+    cluster.lanes = cluster.lanes.into_iter().map(|lane| lane.with_feed_page_cost(1)).collect();
+    // A probe's description has the number of commands that its partition has run.
+    let first = change(&mut cluster, client, one(1), &[1]);
+    let commit = change(&mut cluster, client, Route::many([2, 1, 3].map(PartitionId)), &[1, 2, 3]);
+    change(&mut cluster, client, one(1), &[1]);
+    assert_eq!(ask(&mut cluster, 1, Scope::All, first).unwrap().changes, [commit; 2]);
+}
+
+#[test]
 fn a_home_answers_alone_only_about_positions_after_its_topic_was_last_spread() {
     let (mut cluster, client) = watched(2, 1, HOME);
     let [_, end, last] = [2, 1, 1].map(|id| change(&mut cluster, client, one(id), &[1]));

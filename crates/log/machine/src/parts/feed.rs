@@ -8,6 +8,9 @@ use crate::{Participants, PartitionId, Position, StateMachine};
 pub trait ChangeFeed: StateMachine {
     /// Appends what the change feed should say of a command that has just given `result`, or nothing if it
     /// changed nothing. Called only while somebody watches one of its [topics](Self::topics).
+    ///
+    /// The participants of a transaction may each describe their own part. A watcher gets each different
+    /// description once.
     fn describe_change(&self, command: &[u8], result: &[u8], change: &mut Vec<u8>);
 
     /// The [topics](crate::feed) under which to record a command that has just run in this
