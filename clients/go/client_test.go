@@ -204,6 +204,33 @@ func TestAWriteWhoseAnswersAreLostRunsOnceHoweverManyOthersPassIt(t *testing.T) 
 	equal(t, must(files.Stat(ctx, file))(t).Version, firstRun)
 }
 
+func TestARevertedClientNeverGetsTheAnswerToAWriteThatItHasForgotten(t *testing.T) {
+	files, ctx := start(t).client(), t.Context()
+	ran := 0
+	for round := range 40 {
+		path := fmt.Sprint("/acme/", round)
+		must(files.SetAttr(ctx, "/acme", none, always))(t)
+		snapshot := files.WriteCount()
+		must(files.Create(ctx, path, none))(t)
+		files.SetWriteCount(snapshot)
+		if err := failure(files.Create(ctx, path, none)); !errors.Is(err, gridlog.ErrSessionExpired) {
+			fails(t, err, gridlog.ErrExists)
+			ran++
+		}
+	}
+	equal(t, ran > 0, true)
+}
+
+func TestASessionIsReplacedWhenItsNumbersAreUsedUp(t *testing.T) {
+	files, ctx := start(t).client(), t.Context()
+	must(files.SetAttr(ctx, "/acme", none, always))(t)
+	files.SetWriteCount(1<<23 - 2)
+	for range 2 {
+		must(files.SetAttr(ctx, "/acme", none, always))(t)
+	}
+	equal(t, files.WriteCount(), 1)
+}
+
 func TestWritesGiveTheirFloorAndCloseEndsTheSession(t *testing.T) {
 	c, ctx := start(t), t.Context()
 	var last *pb.Identity
@@ -222,7 +249,8 @@ func TestWritesGiveTheirFloorAndCloseEndsTheSession(t *testing.T) {
 	for range 3 {
 		must(files.SetAttr(ctx, "/acme", none, always))(t)
 	}
-	equal(t, last.Floor, 3<<17)
+	equal(t, last.Floor, last.Seq)
+	equal(t, last.Seq>>(17+24), 3)
 	check(t, files.Close())
 	equal(t, closed, last.Client)
 }
@@ -337,7 +365,7 @@ func TestAWriteThatNeverLeftTheProcessFailsAtOnceAndDefinitely(t *testing.T) {
 	fails(t, failure(files.Stat(ctx, "/acme/\xff")), gridlog.ErrInvalid)
 	fails(t, failure(files.Watch(ctx, "/acme/\xff")), gridlog.ErrInvalid)
 	must(files.Create(ctx, "/acme/second", none))(t)
-	equal(t, lastSeq.Load(), 2<<17)
+	equal(t, lastSeq.Load()>>(17+24), 2)
 
 	// gRPC refuses these, and each is tried only once.
 	fails(t, failure(files.Create(ctx, strings.Repeat("/acme", 500), none)), gridlog.ErrInvalid)

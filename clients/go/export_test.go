@@ -14,3 +14,8 @@ func CheckLinesIn(path string) error {
 	}
 	return authorities.checkLines()
 }
+
+// WriteCount is how many writes the current session has numbered.
+func (c *Client) WriteCount() uint64 { return c.sessions.current.count }
+
+func (c *Client) SetWriteCount(count uint64) { c.sessions.current.count = count }

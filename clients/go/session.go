@@ -2,8 +2,11 @@ package gridlog
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +24,8 @@ const remembered = 8192
 // A session numbers writes, so that the replicas can tell a repeat.
 type session struct {
 	id, count uint64
+	// saltBits is how many random bits follow the count in a write's number.
+	saltBits uint32
 	// unfinished has the numbers of the writes from the oldest unfinished one on, with 0 for each
 	// that has finished.
 	unfinished []uint64
@@ -62,7 +67,7 @@ func (c *Client) number(ctx context.Context, deadline time.Time, anchor uint32) 
 	if err != nil {
 		return nil, 0, err
 	}
-	s := &session{id: opened.Client, idle: time.Duration(opened.IdleMs) * time.Millisecond, touched: began, opened: began}
+	s := &session{id: opened.Client, saltBits: opened.SaltBits, idle: time.Duration(opened.IdleMs) * time.Millisecond, touched: began, opened: began}
 	c.sessions.mu.Lock()
 	defer c.sessions.mu.Unlock()
 	if old := c.sessions.current; old != nil && len(old.unfinished) == 0 {
@@ -72,8 +77,8 @@ func (c *Client) number(ctx context.Context, deadline time.Time, anchor uint32) 
 	return s, s.begin(anchor), nil
 }
 
-// next returns nil if the session may soon expire, or if one more write would make it forget an
-// unfinished one. That one carries on in the old session.
+// next returns nil if the session may soon expire, if its numbers are used up, or if one more write
+// would make it forget an unfinished one. That one carries on in the old session.
 func (all *sessions) next(anchor uint32) (*session, uint64) {
 	now := time.Now()
 	all.mu.Lock()
@@ -82,7 +87,7 @@ func (all *sessions) next(anchor uint32) (*session, uint64) {
 	if s == nil || !s.isFresh(now) {
 		return nil, 0
 	}
-	if len(s.unfinished) >= remembered {
+	if len(s.unfinished) >= remembered || s.count == s.countOf(math.MaxUint64) {
 		return nil, 0
 	}
 	return s, s.begin(anchor)
@@ -111,14 +116,24 @@ func (all *sessions) distrust(s *session, began time.Time) bool {
 
 func (s *session) begin(anchor uint32) (seq uint64) {
 	s.count++
-	seq = s.count<<anchorBits | uint64(anchor)
+	seq = (s.count<<s.saltBits|salt()%(1<<s.saltBits))<<anchorBits | uint64(anchor)
 	s.unfinished = append(s.unfinished, seq)
 	s.floor.Store(s.unfinished[0])
 	return seq
 }
 
+// salt keeps a process that has been reverted or cloned from giving a number out again. The kernel's
+// random bytes differ only if the hypervisor has told it of that, so the clock is mixed in.
+func salt() uint64 {
+	var random [8]byte
+	rand.Read(random[:])
+	return binary.LittleEndian.Uint64(random[:]) ^ uint64(time.Now().UnixNano())
+}
+
+func (s *session) countOf(seq uint64) uint64 { return seq >> (anchorBits + s.saltBits) }
+
 func (s *session) end(seq uint64) {
-	s.unfinished[seq>>anchorBits-s.unfinished[0]>>anchorBits] = 0
+	s.unfinished[s.countOf(seq)-s.countOf(s.unfinished[0])] = 0
 	for len(s.unfinished) > 0 && s.unfinished[0] == 0 {
 		s.unfinished = s.unfinished[1:]
 	}
@@ -129,7 +144,7 @@ func (s *session) end(seq uint64) {
 
 // identity names an unfinished write, and says which answers the cluster may forget by now.
 func (s *session) identity(seq uint64) *pb.Identity {
-	return &pb.Identity{Client: s.id, Seq: seq, Floor: s.floor.Load(), Remembered: remembered}
+	return &pb.Identity{Client: s.id, Seq: seq, Floor: s.floor.Load(), Remembered: remembered, Salted: s.saltBits > 0}
 }
 
 // closeSession frees the present session, if there is one.

@@ -190,7 +190,11 @@ type Identity struct {
 	Floor uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Raises the session's `remembered`, up to 8,192, for a caller that has more writes in flight. Give
 	// the same with every write of the session, and a floor.
-	Remembered    uint64 `protobuf:"varint,4,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	Remembered uint64 `protobuf:"varint,4,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	// The count in `seq` is shifted left by the session's `salt_bits`, and those bits are random. So a
+	// process that is reverted or cloned with its virtual machine does not give two writes one identity.
+	// Give the same with every write of the session.
+	Salted        bool `protobuf:"varint,5,opt,name=salted,proto3" json:"salted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +255,13 @@ func (x *Identity) GetRemembered() uint64 {
 		return x.Remembered
 	}
 	return 0
+}
+
+func (x *Identity) GetSalted() bool {
+	if x != nil {
+		return x.Salted
+	}
+	return false
 }
 
 // The best anchor for new writes whose `path`, with a NUL in place of each `/`, is from `start` up to
@@ -370,7 +381,9 @@ type OpenSessionResponse struct {
 	IdleMs uint64 `protobuf:"varint,2,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
 	// A write is forgotten once another with a seq more than this much higher has been sent. In an
 	// anchored session this applies to the count.
-	Remembered    uint64 `protobuf:"varint,3,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	Remembered uint64 `protobuf:"varint,3,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	// See Identity.salted. A gateway of release 0.4 gives 0.
+	SaltBits      uint32 `protobuf:"varint,4,opt,name=salt_bits,json=saltBits,proto3" json:"salt_bits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +435,13 @@ func (x *OpenSessionResponse) GetIdleMs() uint64 {
 func (x *OpenSessionResponse) GetRemembered() uint64 {
 	if x != nil {
 		return x.Remembered
+	}
+	return 0
+}
+
+func (x *OpenSessionResponse) GetSaltBits() uint32 {
+	if x != nil {
+		return x.SaltBits
 	}
 	return 0
 }
@@ -4707,26 +4727,28 @@ var File_gridlog_v1_namespace_proto protoreflect.FileDescriptor
 const file_gridlog_v1_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x1agridlog/v1/namespace.proto\x12\n" +
-	"gridlog.v1\"j\n" +
+	"gridlog.v1\"\x82\x01\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x1e\n" +
 	"\n" +
 	"remembered\x18\x04 \x01(\x04R\n" +
-	"remembered\"M\n" +
+	"remembered\x12\x16\n" +
+	"\x06salted\x18\x05 \x01(\bR\x06salted\"M\n" +
 	"\vAnchorRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x16\n" +
 	"\x06anchor\x18\x03 \x01(\rR\x06anchor\"0\n" +
 	"\x12OpenSessionRequest\x12\x1a\n" +
-	"\banchored\x18\x01 \x01(\bR\banchored\"f\n" +
+	"\banchored\x18\x01 \x01(\bR\banchored\"\x83\x01\n" +
 	"\x13OpenSessionResponse\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x17\n" +
 	"\aidle_ms\x18\x02 \x01(\x04R\x06idleMs\x12\x1e\n" +
 	"\n" +
 	"remembered\x18\x03 \x01(\x04R\n" +
-	"remembered\"-\n" +
+	"remembered\x12\x1b\n" +
+	"\tsalt_bits\x18\x04 \x01(\rR\bsaltBits\"-\n" +
 	"\x13CloseSessionRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\"\x16\n" +
 	"\x14CloseSessionResponse\"\xb2\x03\n" +

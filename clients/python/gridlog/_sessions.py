@@ -1,6 +1,7 @@
 """Numbering writes, so that the replicas can tell a repeat."""
 
 import contextlib
+import os
 import threading
 import time
 import weakref
@@ -30,6 +31,8 @@ class Session:
     idle: float
     # No later than when the cluster last heard of it.
     touched: float
+    # How many random bits follow the count in a write's number.
+    salt_bits: int
     last: int = 0
     # The number of each unfinished write, by its count.
     unfinished: dict[int, int] = field(default_factory=dict)
@@ -41,8 +44,20 @@ class Session:
         return time.monotonic() - self.touched < self.idle / 2
 
     def takes_more(self) -> bool:
-        """Not if it may soon expire, or if one more write would push out an unfinished one."""
-        return self.is_fresh() and self.last + 1 < self.floor + REMEMBERED
+        """Not if it may soon expire, is used up, or would forget an unfinished write."""
+        is_used_up = self.last == self.count_of(2**64 - 1)
+        return self.is_fresh() and not is_used_up and self.last + 1 < self.floor + REMEMBERED
+
+    def seq_of(self, count: int, anchor: int) -> int:
+        """The salt keeps a process that has been reverted or cloned from giving a number out again.
+
+        The kernel's random bytes differ only if the hypervisor has told it, so the clock is mixed in.
+        """
+        salt = (int.from_bytes(os.urandom(4), "little") ^ time.time_ns()) % (1 << self.salt_bits)
+        return (count << self.salt_bits | salt) << ANCHOR_BITS | anchor
+
+    def count_of(self, seq: int) -> int:
+        return seq >> (ANCHOR_BITS + self.salt_bits)
 
 
 @dataclass
@@ -67,7 +82,7 @@ class Numbering:
             if not (session and session.takes_more()):
                 return None
             session.last += 1
-            seq = session.unfinished[session.last] = session.last << ANCHOR_BITS | anchor
+            seq = session.unfinished[session.last] = session.seq_of(session.last, anchor)
             return session, seq
 
     def floor(self, session: Session) -> int:
@@ -77,7 +92,7 @@ class Numbering:
 
     def end(self, session: Session, seq: int) -> None:
         with self.lock:
-            session.unfinished.pop(seq >> ANCHOR_BITS, None)
+            session.unfinished.pop(session.count_of(seq), None)
             while session.floor <= session.last and session.floor not in session.unfinished:
                 session.floor += 1
 
@@ -104,7 +119,7 @@ class Sessions:
             if was_refused:
                 await renew_number()
             identity.client, identity.seq = session.client, seq
-            identity.floor = own.floor(session)
+            identity.floor, identity.salted = own.floor(session), session.salt_bits > 0
 
         async def renew_number() -> None:
             nonlocal session, seq
@@ -215,7 +230,7 @@ class Sessions:
                 request = pb.OpenSessionRequest(anchored=True)
                 new = self._gateways.call("OpenSession", request, deadline)
                 with own.lock:
-                    own.current = Session(new.client, new.idle_ms / 1000, began)
+                    own.current = Session(new.client, new.idle_ms / 1000, began, new.salt_bits)
                     own.in_use[new.client] = own.current
         finally:
             own.opening.release()

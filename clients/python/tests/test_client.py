@@ -1,3 +1,4 @@
+import copy
 import itertools
 import signal
 import threading
@@ -137,6 +138,29 @@ def test_a_write_whose_answers_are_lost_runs_once_however_many_others_pass_it(fi
     assert stuck.result() == files.stat(FILE).version == first_run
 
 
+def test_a_reverted_client_never_gets_the_answer_to_a_write_that_it_has_forgotten(files):
+    outcomes = set()
+    for path in (f"/acme/{it}" for it in range(40)):
+        files.set_attr("/acme")
+        own = files._sessions._own()
+        snapshot = copy.deepcopy(own.current)
+        files.create(path)
+        own.current = snapshot
+        with pytest.raises((errors.Exists, errors.SessionExpired)) as raised:
+            files.create(path)
+        outcomes.add(raised.type)
+    assert errors.Exists in outcomes
+
+
+def test_a_session_is_replaced_when_its_numbers_are_used_up(files):
+    files.set_attr("/acme")
+    first = files._sessions._own().current
+    first.last, first.floor = 2**23 - 2, 2**23 - 1
+    for _ in range(2):
+        files.set_attr("/acme")
+    assert first.last == 2**23 - 1 and files._sessions._own().current is not first
+
+
 def test_writes_give_their_floor_and_close_ends_the_session(files, monkeypatch):
     sent, attempt = {}, Gateway.attempt
 
@@ -148,7 +172,8 @@ def test_writes_give_their_floor_and_close_ends_the_session(files, monkeypatch):
     for _ in range(3):
         files.set_attr("/acme")
     files.close()
-    assert sent["SetAttr"].identity.floor == 3 << 17
+    identity = sent["SetAttr"].identity
+    assert (identity.floor, identity.seq >> (17 + 24)) == (identity.seq, 3)
     assert sent["CloseSession"].client == sent["SetAttr"].identity.client
 
 
@@ -217,7 +242,7 @@ def test_a_write_that_never_left_the_process_fails_at_once_and_definitely(files,
     for ttl in [-1, float("nan"), float("inf")]:
         pytest.raises(errors.Invalid, files.lease, "/acme/first", ttl)
     files.create("/acme/second")
-    assert numbers == [1 << 17, 2 << 17]
+    assert [seq >> (17 + 24) for seq in numbers] == [1, 2]
     files.close()
     pytest.raises(errors.Unavailable, files.create, FILE)
     assert len(numbers) <= 3

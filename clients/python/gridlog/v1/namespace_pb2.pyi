@@ -19,16 +19,18 @@ KIND_DIRECTORY: Kind
 KIND_SYMLINK: Kind
 
 class Identity(_message.Message):
-    __slots__ = ("client", "seq", "floor", "remembered")
+    __slots__ = ("client", "seq", "floor", "remembered", "salted")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     SEQ_FIELD_NUMBER: _ClassVar[int]
     FLOOR_FIELD_NUMBER: _ClassVar[int]
     REMEMBERED_FIELD_NUMBER: _ClassVar[int]
+    SALTED_FIELD_NUMBER: _ClassVar[int]
     client: int
     seq: int
     floor: int
     remembered: int
-    def __init__(self, client: _Optional[int] = ..., seq: _Optional[int] = ..., floor: _Optional[int] = ..., remembered: _Optional[int] = ...) -> None: ...
+    salted: bool
+    def __init__(self, client: _Optional[int] = ..., seq: _Optional[int] = ..., floor: _Optional[int] = ..., remembered: _Optional[int] = ..., salted: _Optional[bool] = ...) -> None: ...
 
 class AnchorRange(_message.Message):
     __slots__ = ("start", "end", "anchor")
@@ -47,14 +49,16 @@ class OpenSessionRequest(_message.Message):
     def __init__(self, anchored: _Optional[bool] = ...) -> None: ...
 
 class OpenSessionResponse(_message.Message):
-    __slots__ = ("client", "idle_ms", "remembered")
+    __slots__ = ("client", "idle_ms", "remembered", "salt_bits")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     IDLE_MS_FIELD_NUMBER: _ClassVar[int]
     REMEMBERED_FIELD_NUMBER: _ClassVar[int]
+    SALT_BITS_FIELD_NUMBER: _ClassVar[int]
     client: int
     idle_ms: int
     remembered: int
-    def __init__(self, client: _Optional[int] = ..., idle_ms: _Optional[int] = ..., remembered: _Optional[int] = ...) -> None: ...
+    salt_bits: int
+    def __init__(self, client: _Optional[int] = ..., idle_ms: _Optional[int] = ..., remembered: _Optional[int] = ..., salt_bits: _Optional[int] = ...) -> None: ...
 
 class CloseSessionRequest(_message.Message):
     __slots__ = ("client",)

@@ -37,7 +37,13 @@ pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 pub fn now() -> Time {
-    Time(ORIGIN.elapsed().as_micros() as u64)
+    now_with_nanos().0
+}
+
+/// The same, with the nanoseconds of the current second.
+fn now_with_nanos() -> (Time, u32) {
+    let elapsed = ORIGIN.elapsed();
+    (Time(elapsed.as_micros() as u64), elapsed.subsec_nanos())
 }
 
 pub fn instant_of(time: Time) -> tokio::time::Instant {
@@ -206,7 +212,8 @@ impl Pipeline {
         };
         loop {
             // Reading comes first, so that time which this task lost is not blamed on a node.
-            let now = now();
+            let (now, nanos) = now_with_nanos();
+            self.session.stir(nanos);
             if has_news {
                 self.read(now, &mut on_done);
             }

@@ -100,6 +100,9 @@ pub struct Identity {
 impl Identity {
     /// A repeat gets the first answer for at least this many of a session's newest writes.
     pub const REMEMBERED: u64 = REMEMBERED_WRITES as u64;
+    /// The clients put this many random bits after the count of each write that they number. So a process
+    /// that is reverted or cloned with its virtual machine does not give two writes one identity.
+    pub const SALT_BITS: u32 = 24;
 
     /// The floor that keeps that many, if the session's writes are numbered 1, 2, 3.
     pub fn floor_if_consecutive(self) -> Seq {

@@ -330,6 +330,13 @@ impl Session {
         }
     }
 
+    /// Mixes `noise` into the numbers of the next writes. Clones of a virtual machine may send the same
+    /// command in the same microsecond, and this is then all that tells their writes apart.
+    #[inline]
+    pub fn stir(&mut self, noise: u32) {
+        self.requests.noise = self.requests.noise.rotate_left(7) ^ u64::from(noise) << u32::BITS;
+    }
+
     /// Acts on all that has happened, and returns when to poll next if nothing else does.
     pub fn poll(
         &mut self,

@@ -1,10 +1,15 @@
 //! The replicated session under which writes are numbered, so that each runs at most once.
+//!
+//! A number is a count, followed by a few bits of *salt*. A process whose virtual machine is reverted or
+//! cloned gives a count out again, and cannot know that. The salt is a hash of the command and of the
+//! clock, so the new write still has a number of its own, and does not get another's stored result.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use gridlog_protocol::wire::frontend::{PROVISIONAL_TTL_MS, Request};
 use gridlog_protocol::{ClientId, Seq, Time};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Identity;
 use super::alarm::Alarm;
@@ -13,6 +18,9 @@ use super::window::{Kind, Number};
 
 /// Replicas keep every result from the floor up, so one stuck write must not let them pile up.
 const MAX_SPAN: usize = 1 << 16;
+
+/// A session is replaced at this count, long before its numbers would overflow.
+const LAST_COUNT: u64 = 1 << 32;
 
 /// A partition takes no more of a session's writes once it keeps twice this many of its results. So a
 /// session is replaced once this many writes have overtaken one that is stuck.
@@ -30,11 +38,11 @@ const EARLY_RENEWALS_PER_TTL: u32 = 64;
 
 pub struct Numbering {
     client: ClientId,
-    /// The lowest unfinished write, or the next one if there is none.
+    /// The lowest unfinished write, or the next count without salt if there is none.
     floor: Seq,
-    /// Whether each write from the floor up has finished.
-    finished: VecDeque<bool>,
-    /// How many of those have.
+    /// The salt of each write from the floor up, or `None` if it has finished.
+    salts: VecDeque<Option<u32>>,
+    /// How many of those have finished.
     overtakers: usize,
     /// The floor that writes were last seen to have overtaken, and when they first were.
     overtaken: Option<(Seq, Time)>,
@@ -52,14 +60,14 @@ impl Numbering {
     pub fn new(client: ClientId, promised_ttl: Duration, now: Time) -> Numbering {
         Numbering {
             client,
-            floor: Seq(1),
-            finished: VecDeque::new(),
+            floor: seq_of(1, 0),
+            salts: VecDeque::new(),
             overtakers: 0,
             overtaken: None,
             touched: now,
             promised_ttl,
             ttl: promised_ttl.min(Duration::from_millis(PROVISIONAL_TTL_MS)),
-            renewed_floor: Seq(1),
+            renewed_floor: seq_of(1, 0),
         }
     }
 
@@ -68,17 +76,19 @@ impl Numbering {
     }
 
     pub fn has_room(&self) -> bool {
-        self.finished.len() < MAX_SPAN
+        self.salts.len() < MAX_SPAN
     }
 
-    /// Numbers a write that is about to be sent, or brings the floor of a retry up to date. The
-    /// cluster knows a session's oldest write, which it never holds back, by its floor.
+    pub fn is_used_up(&self) -> bool {
+        count_of(self.floor) >= LAST_COUNT
+    }
+
+    /// Brings the floor of a retry up to date. The cluster knows a session's oldest write, which it
+    /// never holds back, by its floor.
     #[inline]
-    pub fn prepare(&mut self, number: &mut Option<Number>) {
-        match number {
-            None => *number = Some(self.next()),
-            Some(it) if it.is_own && it.identity.client == self.client => it.floor = self.floor,
-            Some(_) => {}
+    pub fn update_floor(&self, number: &mut Number) {
+        if number.is_own && number.identity.client == self.client {
+            number.floor = self.floor;
         }
     }
 
@@ -88,9 +98,15 @@ impl Numbering {
         matches!(kind, Kind::Write { number: Some(number), .. } if number.identity == oldest)
     }
 
-    fn next(&mut self) -> Number {
-        let seq = Seq(self.floor.0 + self.finished.len() as u64);
-        self.finished.push_back(false);
+    /// Numbers a write that is about to be sent. `clock` is the finest reading of the time that there is.
+    #[inline]
+    pub fn next(&mut self, command: &[u8], clock: u64) -> Number {
+        let salt = (xxh3_64_with_seed(command, clock) >> (u64::BITS - Identity::SALT_BITS)) as u32;
+        let seq = seq_of(count_of(self.floor) + self.salts.len() as u64, salt);
+        if self.salts.is_empty() {
+            self.floor = seq;
+        }
+        self.salts.push_back(Some(salt));
         Number { identity: Identity { client: self.client, seq }, floor: self.floor, is_own: true }
     }
 
@@ -102,12 +118,14 @@ impl Numbering {
         if let Some(now) = answered_at {
             (self.touched, self.ttl) = (now, self.promised_ttl);
         }
-        self.finished[(write.seq.0 - self.floor.0) as usize] = true;
+        let mut oldest = count_of(self.floor);
+        self.salts[(count_of(write.seq) - oldest) as usize] = None;
         self.overtakers += 1;
-        while self.finished.pop_front_if(|finished| *finished).is_some() {
-            self.floor.0 += 1;
+        while self.salts.pop_front_if(|salt| salt.is_none()).is_some() {
+            oldest += 1;
             self.overtakers -= 1;
         }
+        self.floor = seq_of(oldest, self.salts.front().copied().flatten().unwrap_or(0));
     }
 
     /// Whether its oldest write has lagged for `limit`, and will soon hold up the others.
@@ -128,7 +146,8 @@ impl Numbering {
     }
 
     fn renewal_due(&self) -> Time {
-        let has_much_to_free = self.floor.0 - self.renewed_floor.0 >= WRITES_WORTH_FREEING;
+        let finished = count_of(self.floor) - count_of(self.renewed_floor);
+        let has_much_to_free = finished >= WRITES_WORTH_FREEING;
         self.touched
             + self.ttl / if has_much_to_free { EARLY_RENEWALS_PER_TTL } else { RENEWALS_PER_TTL }
     }
@@ -144,7 +163,17 @@ impl Numbering {
     }
 }
 
-/// The sessions that take no new writes, because one of theirs is stuck or is being settled. A write
+#[inline]
+fn seq_of(count: u64, salt: u32) -> Seq {
+    Seq(count.strict_mul(1 << Identity::SALT_BITS) | u64::from(salt))
+}
+
+#[inline]
+fn count_of(seq: Seq) -> u64 {
+    seq.0 >> Identity::SALT_BITS
+}
+
+/// The sessions that take no new writes: they are used up, or a write is stuck or being settled. A write
 /// that may have run must keep its session, so each is kept alive until its writes have ended, and
 /// is then closed.
 #[derive(Default)]
@@ -163,15 +192,13 @@ impl Replaced {
     }
 
     pub fn has_writes_of(&self, client: ClientId) -> bool {
-        self.sessions.iter().any(|it| it.client == client && !it.finished.is_empty())
+        self.sessions.iter().any(|it| it.client == client && !it.salts.is_empty())
     }
 
     /// Brings the floor of a retry up to date, if it is of one of these sessions.
     #[inline]
-    pub fn prepare(&mut self, number: &mut Option<Number>) {
-        if number.is_some() {
-            self.sessions.iter_mut().for_each(|session| session.prepare(number));
-        }
+    pub fn update_floor(&self, number: &mut Number) {
+        self.sessions.iter().for_each(|session| session.update_floor(number));
     }
 
     #[inline]
@@ -185,7 +212,7 @@ impl Replaced {
 
     /// Each close is sent once. If it is lost, the session expires.
     pub fn renew_or_close(&mut self, batcher: &mut Link, alarm: &mut Alarm) {
-        let done = self.sessions.extract_if(.., |session| session.finished.is_empty());
+        let done = self.sessions.extract_if(.., |session| session.salts.is_empty());
         self.to_close.extend(done.map(|session| session.client));
         while batcher.has_room()
             && let Some(client) = self.to_close.pop()
@@ -193,5 +220,22 @@ impl Replaced {
             batcher.send(&Request::CloseSession { tag: NO_TAG, client });
         }
         self.sessions.iter_mut().for_each(|session| session.renew_if_due(batcher, alarm));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_session_is_used_up_long_before_its_numbers_overflow() {
+        let mut session = Numbering::new(ClientId(1), Duration::from_secs(90), Time(0));
+        session.floor = seq_of(LAST_COUNT - 1, 0);
+        let last = session.next(b"command", 0);
+        assert!(!session.is_used_up());
+        session.finish(last.identity, None);
+        assert!(
+            session.is_used_up() && session.next(b"command", 0).identity.seq > last.identity.seq
+        );
     }
 }

@@ -193,6 +193,13 @@ impl Window {
         self.places.get_mut(place).filter(|it| it.stage != Stage::Vacant && tag >= it.first)
     }
 
+    /// The same, with the bytes that it was given.
+    #[inline]
+    pub fn get_with_bytes(&mut self, tag: Tag) -> Option<(&mut Pending, &[u8])> {
+        let (bytes, place) = (self.get(tag)?.bytes, self.place_of(tag));
+        Some((&mut self.places[place], self.shelf.get(bytes)))
+    }
+
     /// Asks for the memory of the request that `tag` would belong to.
     #[inline]
     pub fn prefetch(&self, tag: Tag) {

@@ -56,8 +56,11 @@ pub struct Attempt {
     pub at_ms: u64,
     pub batcher: NodeId,
     pub client: ClientId,
+    /// These two are counts, if the session has numbered the write.
     pub seq: u64,
     pub floor: u64,
+    /// The sequence number and the floor as they were sent.
+    pub sent: (Seq, Seq),
 }
 
 struct Conn {
@@ -386,13 +389,23 @@ impl World {
                     client: ClientId(0),
                     seq: 0,
                     floor: 0,
+                    sent: Default::default(),
                 });
                 let result = if query == b"large" { &[7; 200_000] } else { query };
                 self.execute(link, tag, &[partition], result);
             }
             Request::Write { tag, client, seq, floor, route, command, .. } => {
-                self.attempts.push(Attempt { at_ms, batcher, client, seq: seq.0, floor: floor.0 });
-                if self.stuck != Some((client, seq)) {
+                let sent = (seq, floor);
+                let salt_bits = gridlog_log_client::Identity::SALT_BITS;
+                let count = |it: Seq| Some(it.0 >> salt_bits).filter(|&it| it > 0);
+                let [seq, floor] = [seq, floor].map(|it| count(it).unwrap_or(it.0));
+                assert_eq!(
+                    seq == floor,
+                    sent.0 == sent.1,
+                    "the oldest write is known by its floor"
+                );
+                self.attempts.push(Attempt { at_ms, batcher, client, seq, floor, sent });
+                if self.stuck != Some((client, Seq(seq))) {
                     self.execute(link, tag, route.partitions(), command);
                 }
             }

@@ -36,6 +36,27 @@ fn the_floor_stays_at_the_lowest_unfinished_write() {
     assert_eq!(numbers(&world), [(1, 1), (2, 2), (3, 2), (4, 2), (5, 5)]);
 }
 
+/// Each world is the same process, which goes on from one snapshot of its virtual machine.
+#[test]
+fn a_reverted_or_cloned_process_gives_no_number_out_again() {
+    let number = |command: &[u8], later_ms, noise| {
+        let mut world = World::new();
+        world.call(WRITE).0.unwrap();
+        world.run_for(later_ms);
+        world.session.stir(noise);
+        world.script = [Lost].into();
+        world.call(Call::Write { route: Route::One(PartitionId(1)), width: 1, command }).0.unwrap();
+        let [_, first, retry] = world.attempts[..] else { panic!("{:?}", world.attempts) };
+        assert_eq!((first.client, first.seq, first.sent), (ClientId(1), 2, retry.sent));
+        first.sent.0
+    };
+    let original = number(b"one", 1, 0);
+    assert_eq!(number(b"one", 1, 0), original);
+    assert_ne!(number(b"other", 1, 0), original);
+    assert_ne!(number(b"one", 2, 0), original);
+    assert_ne!(number(b"one", 1, 1), original);
+}
+
 #[test]
 fn the_floor_passes_a_write_that_was_given_up() {
     let mut world = World::new();

@@ -22,7 +22,8 @@ impl pb::Identity {
     /// Sessions may last for months, so one that gives no floor is taken to count 1, 2, 3.
     pub(crate) fn floor_in_force(&self) -> Seq {
         let remembered = self.remembered.clamp(Identity::REMEMBERED, MOST_REMEMBERED);
-        Identity::from(*self).seq_before(remembered).max(Seq(self.floor))
+        let salt_bits = if self.salted { Identity::SALT_BITS } else { 0 };
+        Identity::from(*self).seq_before(remembered << salt_bits).max(Seq(self.floor))
     }
 }
 

@@ -59,6 +59,7 @@ impl Service {
             client: opened.client.0,
             idle_ms: opened.ttl.as_millis() as u64,
             remembered: Identity::REMEMBERED,
+            salt_bits: Identity::SALT_BITS,
         }))
     }
 

@@ -40,6 +40,8 @@ pub struct Requests {
     pub diverted: VecDeque<Diverted>,
     pub long_answers: LongAnswers,
     pub settings: Settings,
+    /// See [`Session::stir`](super::Session::stir).
+    pub noise: u64,
     window: Window,
     parts: Parts,
     /// Submitted since the last poll, and so not yet given deadlines.
@@ -90,6 +92,7 @@ impl Requests {
         Requests {
             // As many again may be excused, and one more opens the session.
             window: Window::new(options.window.saturating_mul(2).saturating_add(1)),
+            noise: 0,
             parts: Parts::default(),
             should_divert: None,
             diverted: VecDeque::new(),
@@ -281,13 +284,14 @@ impl Requests {
             {
                 continue;
             }
-            let Some(pending) = self.window.get(tag) else { continue };
+            let Some((pending, bytes)) = self.window.get_with_bytes(tag) else { continue };
             if let Kind::Write { number, .. } = &mut pending.kind {
-                self.replaced.prepare(number);
-                if let Some(numbering) = &mut self.numbering {
-                    numbering.prepare(number);
-                }
-                if number.is_none() {
+                if let Some(number) = number {
+                    self.replaced.update_floor(number);
+                    self.numbering.iter().for_each(|it| it.update_floor(number));
+                } else if let Some(numbering) = &mut self.numbering {
+                    *number = Some(numbering.next(bytes, now.0 ^ self.noise));
+                } else {
                     self.parked.push(tag);
                     self.open_own_session();
                     continue;

@@ -34,9 +34,10 @@ impl Requests {
         self.numbering.take_if(|numbering| numbering.may_have_expired(alarm.now));
         let (now, limit) = (alarm.now, self.settings.patience / 2);
         if self.replaced.has_room()
-            && let Some(held_up) = self.numbering.take_if(|it| it.is_held_up(now, limit))
+            && let Some(old) =
+                self.numbering.take_if(|it| it.is_used_up() || it.is_held_up(now, limit))
         {
-            self.replaced.add(held_up);
+            self.replaced.add(old);
         }
         self.replaced.renew_or_close(batcher, alarm);
         if let Some(numbering) = &mut self.numbering {
