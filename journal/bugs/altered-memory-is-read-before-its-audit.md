@@ -19,6 +19,6 @@ This is the remainder of [altered-memory-passes-verify](altered-memory-passes-ve
 **Tests.** `a_search_reports_an_altered_entry_of_the_index`, `a_search_that_an_altered_lock_misleads_reports_it` and `no_answer_relies_on_a_partitions_altered_number`.
 The later five have `no_search_relies_on_an_altered_key_of_the_map_of_chunks`, `a_backlog_with_any_altered_bit_is_reported_and_not_run`, `a_partition_whose_key_is_altered_is_not_taken_for_an_unused_one`,
 `an_altered_record_is_not_submitted_again_without_a_report` and `no_watcher_misses_the_changes_under_an_altered_key_without_a_report`.
-`a_pointer_to_the_wrong_sound_chunk_gives_a_wrong_answer_and_only_an_audit_finds_it` shows a part that remains.
+`a_pointer_to_the_wrong_sound_chunk_gives_no_wrong_answer` shows a part that remains.
 
 **Cost.** Eight bytes for each lock, 8 KiB for each lane, a pass over each backlog, and a short hash for each lock or lease that a search visits. The time was not measured.

@@ -28,7 +28,7 @@ since a sidecar's key must not be able to keep replicas busy. It also fails whil
 
 ## What remains
 
-`altered-memory-is-read-before-its-audit` is [a limit of the fault model](../limits-of-the-fault-model.md), and metadata's `a_pointer_to_the_wrong_sound_chunk_gives_a_wrong_answer_and_only_an_audit_finds_it` shows it.
+`altered-memory-is-read-before-its-audit` is [a limit of the fault model](../limits-of-the-fault-model.md), and metadata's `a_pointer_to_the_wrong_sound_chunk_gives_no_wrong_answer` shows it.
 
 **Checked when used,** so that no answer relies on a changed bit: [names and attributes](altered-entry-is-answered.md), [directories, branches and routes](altered-directory-is-answered.md),
 [stored results and recorded changes](altered-result-is-repeated.md), [sessions, quota counts and the shard's partitions](altered-session-is-believed.md), [streams, keys, leases, locks, backlogs, unconfirmed records, topics and the numbers of partitions](altered-memory-is-read-before-its-audit.md), and [a transaction's command, logged votes and reserved room](altered-transaction-is-saved.md).

@@ -2,6 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
+use gridlog_machine::alteration;
 use gridlog_machine::cache::fetch_line;
 use smallvec::{SmallVec, smallvec};
 use triomphe::Arc;
@@ -31,37 +32,45 @@ impl<T> Shared for Level<T> {
 pub struct Table<T> {
     /// Nearly every table has one group, and holding that in place saves a lookup a cache miss.
     groups: SmallVec<[Level<Level<T>>; 1]>,
-    len: usize,
+    /// Three copies of the length. After an alteration a write needs the true one, to end without a panic.
+    lens: [u32; 3],
 }
 
 impl<T: Shared> Table<T> {
     pub fn of(first: T) -> Self {
-        Table { groups: smallvec![single(single(first))], len: 1 }
+        Table { groups: smallvec![single(single(first))], lens: [1; 3] }
     }
 
+    /// It [reports](alteration) if a copy has been altered.
+    #[inline]
     pub fn len(&self) -> usize {
-        self.len
+        let [first, second, third] = self.lens;
+        if first != second || first != third {
+            alteration::report("the length of the table of directories does not match its copies");
+        }
+        (if first == second { first } else { third }) as usize
     }
 
     pub fn push(&mut self, item: T) {
-        match split(self.len) {
+        let len = self.len();
+        match split(len) {
             (_, 0, 0) => self.groups.push(single(single(item))),
             (group, chunk, 0) => extend(&mut self.groups[group], chunk, single(item), GROUP_CHUNKS),
             (group, chunk, offset) => {
                 extend(self.chunk_mut(group, chunk), offset, item, CHUNK_ITEMS)
             }
         }
-        self.len += 1;
+        self.lens = [len as u32 + 1; 3];
     }
 
     /// Keeps the first `len` items, which must be at least one, and frees the memory of the rest.
     pub fn truncate(&mut self, len: usize) {
-        assert!((1..=self.len).contains(&len), "a table is never empty");
+        assert!((1..=self.len()).contains(&len), "a table is never empty");
         let (group, chunk, offset) = split(len - 1);
         self.groups.truncate(group + 1);
         cut_after(&mut self.groups[group], chunk);
         cut_after(self.chunk_mut(group, chunk), offset);
-        self.len = len;
+        self.lens = [len as u32; 3];
     }
 
     /// For a caller that looks up several items.
@@ -78,8 +87,8 @@ impl<T: Shared> Table<T> {
         mut index: usize,
         mut change: impl FnMut(&mut T) -> Option<usize>,
     ) -> bool {
-        let groups = &mut self.groups[..];
-        for _ in 0..self.len {
+        let (len, groups) = (self.len(), &mut self.groups[..]);
+        for _ in 0..len {
             let (group, chunk, offset) = split(index);
             let chunk = groups.get_mut(group).and_then(|it| unshare(it).get_mut(chunk));
             let Some(item) = chunk.and_then(|it| unshare(it).get_mut(offset)) else { break };
@@ -181,35 +190,63 @@ mod tests {
 
     use crate::api::Kind;
     use crate::path::Path;
-    use crate::store::{Record, Store};
+    use crate::store::{DirectoryId, Record, Store};
 
-    /// The limit on errors of memory in `docs/guarantees.md`. Such a pointer has no checksum.
-    #[test]
-    fn a_pointer_to_the_wrong_sound_chunk_gives_a_wrong_answer_and_only_an_audit_finds_it() {
+    /// It has `/200/d`, and the place of `/200` has come to lead to another directory.
+    fn with_a_pointer_to_the_wrong_sound_chunk() -> Store {
         let mut store = Store::new();
         for (id, path) in (1..).zip((0..600).map(|it| format!("/{it}")).chain(["/200/d".into()])) {
             let place = store.locate(Path::of_stored(&path)).unwrap();
             store.set(&place, Some(&Record::blank(Kind::Directory, id)));
         }
-        let is_found =
-            |it: &Store| it.locate(Path::of_stored("/200/d")).unwrap().occupant.is_some();
         assert_eq!((is_found(&store), store.audit()), (true, Ok(())));
-
         *store.directories.chunk_mut(0, 1) = store.directories.groups[0][2].clone();
-        assert_eq!((is_found(&store), alteration::take()), (false, None));
-        assert_eq!(store.audit(), Err("a directory and its entry disagree"));
+        store
     }
 
-    /// The same limit. The process ends as in a crash, and the write gets no answer from it.
+    fn is_found(store: &Store) -> bool {
+        store.locate(Path::of_stored("/200/d")).unwrap().occupant.is_some()
+    }
+
     #[test]
-    fn an_altered_length_of_the_table_makes_a_write_panic() {
-        let panics = |flipped: usize| {
+    fn an_audit_finds_a_pointer_to_the_wrong_sound_chunk() {
+        let audit = with_a_pointer_to_the_wrong_sound_chunk().audit();
+        assert_eq!(audit, Err("a directory and its entry disagree"));
+    }
+
+    #[test]
+    #[should_panic(expected = "altered-memory-is-read-before-its-audit")]
+    fn a_pointer_to_the_wrong_sound_chunk_gives_no_wrong_answer() {
+        let is_right = is_found(&with_a_pointer_to_the_wrong_sound_chunk());
+        assert!(
+            is_right || alteration::take().is_some(),
+            "altered-memory-is-read-before-its-audit"
+        );
+    }
+
+    /// Makes a directory, and says whether that has reported an alteration.
+    fn write(store: &mut Store) -> bool {
+        let place = store.locate(Path::of_stored("/v")).unwrap();
+        store.set(&place, Some(&Record::blank(Kind::Directory, 1)));
+        alteration::take().is_some()
+    }
+
+    #[test]
+    fn a_write_reports_an_altered_length_of_the_table_and_does_not_panic() {
+        assert!(!write(&mut Store::new()));
+        for (copy, bit) in (0..3).flat_map(|copy| (0..u32::BITS).map(move |bit| (copy, bit))) {
             let mut store = Store::new();
-            store.directories.len ^= flipped;
-            let place = store.locate(Path::of_stored("/v")).unwrap();
-            let write = || store.set(&place, Some(&Record::blank(Kind::Directory, 1)));
-            std::panic::catch_unwind(std::panic::AssertUnwindSafe(write)).is_err()
-        };
-        assert_eq!([0, 1 << 20].map(panics), [false, true]);
+            store.directories.lens[copy] ^= 1 << bit;
+            assert!(write(&mut store), "bit {bit} of copy {copy}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "altered-memory-panics")]
+    fn no_altered_index_makes_a_write_panic() {
+        let mut store = Store::new();
+        store.free = DirectoryId(1 << 20);
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| write(&mut store)));
+        assert!(outcome.is_ok(), "altered-memory-panics");
     }
 }
