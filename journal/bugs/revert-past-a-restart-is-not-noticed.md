@@ -15,5 +15,17 @@ The reverted process then ends before it reads anything else, and sets its votes
 
 **Cost.** Up to seven more pulses at the start of a connection.
 
-**Where it stops.** After eight restarts the echo is gone, as it is once the peers have restarted themselves. That is [running-machine-is-resumed](running-machine-is-resumed.md).
-An acceptor that loses its seat could also treat its recent votes as unchecked, which would narrow that case. It changes voting, and has not been tried.
+## Without an echo
+
+After eight restarts [the echo is gone](witness-forgets-a-revert.md). So an acceptor that loses its seat now also treats its latest votes as unchecked, and compares them with the voters' before it votes again.
+
+Which votes those are took a second look. The acceptor's own committed slot will not do, since news from the true log can raise it past the second values before the seat is lost. Nor will all its votes, which may be gigabytes.
+It keeps the committed slot of the last proposal that it had as a voter, since a reverted leader commits none of its second values.
+
+This is as safe as a restart, which does the same to the votes above the disk's committed slot. The model has no such mark: any process that rejoins there, demoted or restarted, may replace or retract its vote.
+
+**Test.** `a_reverted_acceptor_that_finds_its_seat_taken_checks_its_latest_votes`, and the planted bug `unseated-acceptor-keeps-its-votes`.
+
+**Cost.** An acceptor that loses its seat fetches again the slots that were in flight.
+
+**Where it stops.** Until it loses its seat, the acceptor is a voter with wrong values. And if news of the true log has raised the committed slot on its disk, a restart before it has caught up forgets which votes were unchecked.

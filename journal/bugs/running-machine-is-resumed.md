@@ -34,9 +34,9 @@ A and C have the same memory, disks and messages in both. They must serve in the
 
 A reverted process is not found out, and can lose writes, for as long as it deals only with:
 
-- Servers that completed fewer than two round trips with it between the snapshot and the revert, or that have been restarted or reverted since. `only_a_peer_that_has_heard_from_a_process_since_its_snapshot_can_tell_it_of_the_revert` shows that.
-  It is [a limit of the fault model](../limits-of-the-fault-model.md), and `a_revert_that_no_survivor_saw_is_served_like_a_pause_and_loses_a_write` shows the loss.
-- Servers that have since heard from another process of that node, since they echo only the latest. If an election admitted that process, the rosters keep the reverted one out.
+- Servers that completed fewer than two round trips with it between the snapshot and the revert, or that have been reverted since, or [have forgotten it](witness-forgets-a-revert.md). `only_a_peer_that_has_heard_from_a_process_since_its_snapshot_can_tell_it_of_the_revert` shows that.
+  It is [a limit of the fault model](../limits-of-the-fault-model.md), and `a_revert_that_no_survivor_saw_loses_no_write` shows the loss.
+- Servers that have since heard from [eight other processes](revert-past-a-restart-is-not-noticed.md) of that node.
 - Connections that carried nothing between the snapshot and the revert, and so survive it. The next pulse or new connection ends that.
 
 A [second value](reverted-leader-poisons-its-acceptor.md) of a reverted leader can still reach a replica in these cases:

@@ -6,13 +6,15 @@
 //! future that it has forgotten.
 //!
 //! A machine is often restarted between its snapshot and its revert. So a server also echoes a peer's earlier
-//! processes, at the start of each connection.
+//! processes, at the start of each connection. The server may have restarted too, so it saves what it has [`Seen`].
 //!
 //! Invariant: the count for a peer rises only when that peer echoes it. So a reverted process cannot
 //! overtake the echo, however long it is cut off. No pause, loss or reordering can raise a false alarm.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use crate::wire::message::{Envelope, Message};
 use crate::wire::pulse::Pulse;
@@ -40,7 +42,28 @@ struct Peer {
     next_pulse: Time,
 }
 
+/// What a node has been shown, for its next process. An old copy is harmless, since it only echoes less.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    /// A peer has another count for each node, so an echo from any other would be a false alarm.
+    by: NodeId,
+    peers: BTreeMap<NodeId, VecDeque<Pulse>>,
+}
+
 impl Pulses {
+    /// Goes on from what an earlier process has seen, if that was of this node.
+    pub fn resume(seen: Seen, cx: &Context) -> Pulses {
+        let peers = seen.peers.into_iter().filter(|&(id, _)| seen.by == cx.me && is_server(id, cx));
+        let peers = peers.map(|(id, seen)| (id, Peer { seen, ..Peer::default() }));
+        let peers = BTreeMap::from_iter(peers);
+        Pulses { changed: peers.keys().copied().collect(), peers, known_later_by: None }
+    }
+
+    pub fn seen(&self, cx: &Context) -> Seen {
+        let heard = self.peers.iter().filter(|(_, peer)| !peer.seen.is_empty());
+        Seen { by: cx.me, peers: heard.map(|(&id, peer)| (id, peer.seen.clone())).collect() }
+    }
+
     /// The pulse to send behind `message`, if one is due.
     pub fn on_sent(&mut self, to: NodeId, message: &Message, cx: &Context) -> Option<Envelope> {
         if message.is_bulky() {
@@ -81,6 +104,12 @@ impl Pulses {
             let peer = &self.peers[&id];
             (id, (0..peer.seen.len()).map(|it| peer.pulse(it, cx)).collect())
         })
+    }
+}
+
+impl Seen {
+    pub fn is_empty(&self) -> bool {
+        self.peers.is_empty()
     }
 }
 
@@ -164,6 +193,41 @@ mod tests {
         }
         assert_eq!(reverted.pulses.known_later_by, Some(peer.cx.me));
         assert_eq!(paused.pulses.known_later_by, None);
+    }
+
+    #[test]
+    #[should_panic(expected = "witness-forgets-a-revert")]
+    fn a_reverted_process_finds_out_however_often_its_node_has_restarted_since() {
+        let (mut reverted, (_, mut peer, _)) = (after(5).0, after(7));
+        for seed in 0..INCARNATIONS_ECHOED as u64 {
+            exchange(&mut Process::start(0, 100 + seed), &mut peer, 9);
+        }
+        for pulse in peer.pulses.take_openings(&peer.cx).last().unwrap().1 {
+            reverted.receive(peer.cx.me, &pulse);
+        }
+        assert!(reverted.pulses.known_later_by.is_some(), "witness-forgets-a-revert");
+    }
+
+    /// The next process of the node at `index`, on the folder of `saver`.
+    fn restart(index: usize, saver: &Process) -> Process {
+        let cx = Process::start(index, 50).cx;
+        Process { pulses: Pulses::resume(saver.pulses.seen(&saver.cx), &cx), cx }
+    }
+
+    #[test]
+    fn a_peer_that_has_restarted_tells_a_reverted_process_and_no_other() {
+        let (mut reverted, (mut paused, peer, _)) = (after(5).0, after(7));
+        let opening = opening_of(&mut restart(1, &peer));
+        reverted.receive(peer.cx.me, &opening);
+        paused.receive(peer.cx.me, &opening);
+        assert_eq!(reverted.pulses.known_later_by, Some(peer.cx.me));
+        assert_eq!(paused.pulses.known_later_by, None);
+    }
+
+    #[test]
+    fn a_node_echoes_nothing_that_another_has_saved() {
+        let mut other = restart(2, &after(7).1);
+        assert_eq!(other.pulses.take_openings(&other.cx).count(), 0);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use gridlog_protocol::pulses::Seen;
 use gridlog_protocol::{
     BackupPlaces, ClusterId, Draft, Formats, GenesisHash, LogFormat, MachineId, MachineMismatch,
     Membership, OtherDraft,
@@ -27,6 +28,8 @@ const LOCATION_FILE: &str = "location";
 const LOCATION: Format = Format { kind: *b"location", version: 1 };
 const CARDS_FILE: &str = "cards";
 const CARDS: Format = Format { kind: *b"netcards", version: 1 };
+const PULSES_FILE: &str = "pulses";
+const PULSES: Format = Format { kind: *b"pulses  ", version: 1 };
 /// What a new file system holds, and what a crash while claiming a folder leaves.
 const DEBRIS: [&str; 3] = ["lost+found", "identity.draft", "copy-of-identity.draft"];
 /// The draft is in the identity's version, so that the file keeps its length when a full disk is marked.
@@ -325,6 +328,28 @@ impl DataDir {
         let (most, cards) =
             (LOCATION.encode(location), CARDS.encode(&location.overridden_addresses));
         self.fs.replace_files(&[(CARDS_FILE, &cards), (LOCATION_FILE, &most)])
+    }
+
+    /// The pulses that were last saved, or none if they cannot be read.
+    pub fn pulses(&self) -> Seen {
+        let file = self.read(PULSES_FILE).ok().flatten();
+        file.and_then(|it| PULSES.decode(&it).ok()).unwrap_or_default()
+    }
+
+    /// Gives a function that saves pulses, and does not hold the folder's lock. It writes in place and
+    /// without a sync, so that it costs the votes nothing. A power cut may leave old pulses, or none.
+    pub fn pulse_saver(&self) -> impl Fn(&Seen) -> io::Result<()> + use<> {
+        let path = self.fs.path().join(PULSES_FILE);
+        move |seen| {
+            let mut file =
+                fs::File::options().write(true).create(true).truncate(false).open(&path)?;
+            let bytes = PULSES.encode(seen);
+            io::Write::write_all(&mut file, &bytes)?;
+            match file.metadata()?.len() > bytes.len() as u64 {
+                true => file.set_len(bytes.len() as u64),
+                false => Ok(()),
+            }
+        }
     }
 
     /// The whole of a small file, if it exists. A page that cannot be read counts as a garbled one.

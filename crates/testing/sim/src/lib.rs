@@ -51,8 +51,8 @@ pub use episodes::{
     simulate_runaway_changes, simulate_transaction_overload, simulate_twice_overtaken_copy,
 };
 pub use faults::{
-    simulate_restore_after_a_word, simulate_revert, simulate_revert_past_a_restart,
-    simulate_server_revert, simulate_word_for_a_replaced_machine,
+    simulate_restore_after_a_word, simulate_revert, simulate_revert_beside_restarts,
+    simulate_revert_past_a_restart, simulate_server_revert, simulate_word_for_a_replaced_machine,
 };
 pub use guest::{GuestRequest, simulate_guest};
 pub use healing::{

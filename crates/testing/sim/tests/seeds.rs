@@ -217,6 +217,14 @@ fn a_machine_that_is_reverted_to_before_its_restart_finds_out_too() {
 }
 
 #[test]
+fn peers_that_have_restarted_still_tell_a_machine_of_its_revert() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(gridlog_sim::simulate_revert_beside_restarts, 0..40, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    assert!(campaign.reach["reverts_found_out"].seeds > 10, "{campaign}");
+}
+
+#[test]
 fn a_word_for_a_machine_that_has_been_replaced_breaks_no_promise() {
     for seed in 0..10 {
         gridlog_sim::simulate_word_for_a_replaced_machine(seed).expect("no promise is broken");

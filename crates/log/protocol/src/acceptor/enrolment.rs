@@ -85,8 +85,13 @@ impl Acceptor {
     }
 
     /// Makes it a recovering acceptor, as a restart would. An election must name and admit it anew.
+    ///
+    /// If another process has had its seat, this one may have been reverted together with its leader.
     pub(super) fn demote(&mut self) {
         (self.enrolment, self.catch_up) = (None, None);
+        if let Some(committed) = self.committed_by_leader.take() {
+            self.ledger.uncheck_after(committed);
+        }
         if self.standing == Standing::Voter {
             tracing::info!(
                 "this process no longer holds a seat, and votes only once admitted again"

@@ -23,7 +23,9 @@ pub(super) struct Ledger {
     /// compared with its peers'. If the machine was reverted, a leader on it may have given those slots
     /// out again, with other values. It could not commit them.
     ///
-    /// Invariant: the committed slot on disk stays below all of these.
+    /// A voter that [loses its seat](Self::uncheck_after) adds its latest votes.
+    ///
+    /// Invariant: the committed slot on disk does not rise to any of these.
     unchecked: BTreeSet<Slot>,
     recent: RecentVotes,
     progress: Progress,
@@ -131,6 +133,16 @@ impl Ledger {
     /// Whether a voter's vote in `ballot` should take the place of an unchecked one of that ballot.
     pub fn has_unchecked(&self, slot: Slot, ballot: Ballot) -> bool {
         self.is_unchecked(slot) && self.votes[&slot].ballot == ballot
+    }
+
+    /// Treats the votes after `slot` as a process that starts would.
+    pub fn uncheck_after(&mut self, slot: Slot) {
+        let commands =
+            self.votes.range(slot.next()..).filter(|(_, vote)| vote.membership.is_none());
+        for (&slot, _) in commands {
+            self.unchecked.insert(slot);
+            self.recent.forget(slot);
+        }
     }
 
     /// Deletes the unchecked votes for the slots that are `unwanted`.

@@ -69,6 +69,9 @@ pub(crate) struct Acceptor {
     vouch: Option<Vouch>,
     /// The highest ballot in which it has been asked to vote.
     offered: Ballot,
+    /// The committed slot in the latest proposal that it has had as a voter. A reverted leader commits
+    /// none of its second values, whereas the ledger's committed slot may come from the leader's successor.
+    committed_by_leader: Option<Slot>,
     ledger: Ledger,
     resuming: Resuming,
     stopping: Stopping,
@@ -112,6 +115,7 @@ impl Acceptor {
             probed: Vec::new(),
             vouch: None,
             offered: Ballot::default(),
+            committed_by_leader: None,
             format: disk.format,
             history: disk.history.clone(),
             heir: disk.heir,
@@ -147,7 +151,7 @@ impl Acceptor {
         self.leader_signs.on_message(from);
         match message {
             ToAcceptor::Accept { vote, progress, age } => {
-                self.on_progress(progress, cx);
+                self.on_proposal(vote.ballot, progress, cx);
                 match self.is_late(&vote, progress.committed) {
                     true => self.hold_late(from, vote, cx.now.before(age), cx),
                     false => self.on_accept(from, vote, cx.now.before(age), cx),
@@ -161,7 +165,7 @@ impl Acceptor {
                 self.on_deposit(PayloadId { proxy: from, ticket }, batches, cx);
             }
             ToAcceptor::Assign { assignment, progress } => {
-                self.on_progress(progress, cx);
+                self.on_proposal(assignment.ballot(), progress, cx);
                 self.on_assignment(assignment, cx);
             }
             ToAcceptor::Watermark { ticket } => self.on_watermark(from, ticket, cx),
@@ -214,6 +218,13 @@ impl Acceptor {
                 self.on_fetch(Requester { node: from, role: asker, ticket }, slots, None, cx);
             }
         }
+    }
+
+    fn on_proposal(&mut self, ballot: Ballot, progress: Progress, cx: &mut Context) {
+        if self.voter_in() == Some(ballot) {
+            self.committed_by_leader = Some(progress.committed);
+        }
+        self.on_progress(progress, cx);
     }
 
     pub fn on_link_down(&mut self, peer: NodeId) {

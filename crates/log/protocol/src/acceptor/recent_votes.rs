@@ -53,7 +53,7 @@ impl RecentVotes {
         }
     }
 
-    fn forget(&mut self, slot: Slot) {
+    pub fn forget(&mut self, slot: Slot) {
         self.bytes -= self.votes.remove(&slot).map_or(0, |vote| vote.value.size_bytes());
     }
 }

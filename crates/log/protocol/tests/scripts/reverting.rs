@@ -134,10 +134,50 @@ fn resume_a_snapshot(is_reverted: bool) -> String {
     c.contents()
 }
 
-/// The limit on reverted nodes in `docs/guarantees.md`. No node is left that could echo a later pulse.
 #[test]
-fn a_revert_that_no_survivor_saw_is_served_like_a_pause_and_loses_a_write() {
-    assert_eq!([false, true].map(resume_a_snapshot), ["old", "old"]);
+fn a_paused_acceptor_serves_with_one_that_was_cut_off() {
+    assert_eq!(resume_a_snapshot(false), "old");
+}
+
+/// To the nodes that are left, this is the run above. Only the hypervisor could tell `a1`.
+#[test]
+#[should_panic(expected = "hypervisor-is-not-asked")]
+fn a_revert_that_no_survivor_saw_loses_no_write() {
+    assert_ne!(resume_a_snapshot(true), "old", "hypervisor-is-not-asked");
+}
+
+/// Scripts have no pulses, so only the loss of its seat tells `a1` that anything is wrong.
+#[test]
+fn a_reverted_acceptor_that_finds_its_seat_taken_checks_its_latest_votes() {
+    for (shape, misses_the_slot) in [(MAJORITY, "nobody"), (GRID, "nobody"), (GRID, "a1,a2")] {
+        let [mut c, mut snapshot] = [(); 2].map(|()| {
+            let mut c = Cluster::new(shape);
+            c.commit("old");
+            c.crash("r2");
+            c
+        });
+        c.lose(&format!("p > {misses_the_slot} Accept"));
+        let (_, vote) = c.propose("x");
+        c.value_at("r1", vote.slot);
+        c.heal();
+        c.start("a1");
+        c.run_until("its next process votes", |c| c.is_voter("a1"));
+
+        let progress = Progress { committed: vote.slot.previous(), ..Progress::default() };
+        let accept =
+            ToAcceptor::Accept { vote: second_value(&vote), progress, age: Duration::ZERO };
+        snapshot.inject("p1", "a1", Message::Acceptor(accept));
+        assert_eq!(snapshot.node("a1").disk.votes[&vote.slot], second_value(&vote));
+        std::mem::swap(c.node("a1"), snapshot.node("a1"));
+        let progress = Progress { committed: c.applied("r1"), ..Progress::default() };
+        c.inject("p1", "a1", Message::Acceptor(ToAcceptor::Progress(progress)));
+
+        c.run_until("a1 gives up its seat", |c| !c.is_voter("a1"));
+        c.run_until("a1 votes again", |c| c.is_voter("a1"));
+        assert!(c.node("a1").disk.votes.get(&vote.slot).is_none_or(|it| *it == vote));
+        c.start("r2");
+        assert_eq!(c.value_at("r2", vote.slot), vote.value);
+    }
 }
 
 #[test]

@@ -25,7 +25,8 @@ pub use self::disk::damage_in_place;
 pub use self::replaced_machine::simulate_word_for_a_replaced_machine;
 pub use self::restored_machine::simulate_restore_after_a_word;
 pub use self::reverted_machine::{
-    simulate_revert, simulate_revert_past_a_restart, simulate_server_revert,
+    simulate_revert, simulate_revert_beside_restarts, simulate_revert_past_a_restart,
+    simulate_server_revert,
 };
 use self::revival::Past;
 use crate::agenda::{Event, Packet};

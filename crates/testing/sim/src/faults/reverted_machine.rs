@@ -31,11 +31,17 @@ pub fn simulate_revert_past_a_restart(seed: u64, trace: bool) -> Result<Run, Vio
     revert_one_machine(draw_scenario, Since::Restarted, seed, trace)
 }
 
-/// What the machine's nodes have done since the snapshot.
+/// The same, but all the other nodes are restarted at the revert.
+pub fn simulate_revert_beside_restarts(seed: u64, trace: bool) -> Result<Run, Violation> {
+    revert_one_machine(draw_scenario, Since::PeersRestarted, seed, trace)
+}
+
+/// What has happened to the nodes since the snapshot.
 #[derive(PartialEq)]
 enum Since {
     Running,
     Restarted,
+    PeersRestarted,
 }
 
 /// The same for one of three [servers](crate::servers), of which any one member may be told first.
@@ -73,8 +79,19 @@ fn revert_one_machine(draw: Draw, since: Since, seed: u64, trace: bool) -> Resul
     env.reverts.on_snapshot();
     world.run_until(reverts_at)?;
 
-    if since == Since::Restarted {
-        restart(&machine, &mut world)?;
+    match since {
+        Since::Running => {}
+        Since::Restarted => {
+            world.env.reverts.on_restart();
+            restart(|id| machine.contains(id), &mut world)?;
+            world.run_until(world.env.now + PATIENCE * 10)?;
+        }
+        Since::PeersRestarted => {
+            // They need time to save their pulses.
+            world.env.reverts.on_restart();
+            world.run_until(world.env.now + PATIENCE * 20)?;
+            restart(|id| !machine.contains(id), &mut world)?;
+        }
     }
     revert(&machine, past, &mut world);
     end_reverted_processes(&machine, &mut world)?;
@@ -146,15 +163,13 @@ fn draw_machine(env: &mut Env) -> BTreeSet<NodeId> {
     others.into_iter().filter(|_| env.rng.random_bool(share)).chain(core).collect()
 }
 
-fn restart(machine: &BTreeSet<NodeId>, world: &mut World) -> Verdict {
-    let World { nodes, env, .. } = &mut *world;
-    env.reverts.on_restart();
-    for node in nodes.values_mut().filter(|it| machine.contains(&it.id)) {
+fn restart(is_chosen: impl Fn(&NodeId) -> bool, world: &mut World) -> Verdict {
+    let World { nodes, env, .. } = world;
+    for node in nodes.values_mut().filter(|it| is_chosen(&it.id)) {
         node.stop(Ending::Killed, env);
         node.start(env)?;
     }
-    let until = env.now + PATIENCE * 10;
-    world.run_until(until)
+    Ok(())
 }
 
 fn revert(machine: &BTreeSet<NodeId>, mut past: World, world: &mut World) {

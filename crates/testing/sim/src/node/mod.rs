@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gridlog_protocol::disk::ResumeRecord;
+use gridlog_protocol::pulses::Seen;
 use gridlog_protocol::wire::status::Status;
 use gridlog_protocol::{FormatId, Membership, NodeId, Note, Role, Slot, Time};
 use gridlog_storage::{Fs, MemFs, VoteLog, VoteLogError};
@@ -83,6 +84,7 @@ pub struct Disk {
     pub misplaced: BTreeSet<String>,
     /// This is in the machine's memory, so no fault of the disk alone changes it, and no copy has it.
     pub resume_record: Option<ResumeRecord>,
+    pulses: Seen,
     audit: AcceptorAudit,
     pub replica_audit: ReplicaAudit,
 }
@@ -99,6 +101,7 @@ impl Disk {
             may_lack_mark: false,
             misplaced: BTreeSet::new(),
             resume_record: None,
+            pulses: Seen::default(),
             audit: AcceptorAudit::new(node),
             replica_audit: ReplicaAudit::default(),
         }
@@ -206,7 +209,10 @@ impl Node {
 
     pub fn stop_alone(&mut self, ending: Ending, env: &mut Env) {
         env.trace(format_args!("{} stops: {ending:?}", self.id));
-        if let Some(process) = self.process.take() {
+        if let Some(mut process) = self.process.take() {
+            if ending != Ending::PowerCut {
+                self.disk.pulses = std::mem::take(&mut process.saved_pulses.1);
+            }
             process.end(ending, env);
             self.log_ends.insert(self.run, env.oracle.log.end());
         }

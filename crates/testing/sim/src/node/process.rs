@@ -8,7 +8,7 @@ use std::time::Duration;
 use gridlog_metadata::stays_within;
 use gridlog_protocol::access::{Credentials, Gate};
 use gridlog_protocol::disk::{DiskEvent, DiskJob};
-use gridlog_protocol::pulses::Pulses;
+use gridlog_protocol::pulses::{Pulses, Seen};
 use gridlog_protocol::wire::fan_out::FanOut;
 use gridlog_protocol::wire::frontend::{Admin, MAX_REQUEST_FRAME_BYTES, Request, Response};
 use gridlog_protocol::wire::message::{Envelope, Message, ToLeader};
@@ -85,6 +85,8 @@ pub struct Process {
     pub(super) clients: BTreeSet<ConnId>,
     hearing: Hearing,
     pub(super) pulses: Pulses,
+    /// When it last saved them, and what it saved.
+    pub(super) saved_pulses: (Time, Seen),
     /// What each peer is sent first on a new connection.
     pub(super) openings: BTreeMap<NodeId, Vec<Envelope>>,
     pub(super) votes: Option<Votes>,
@@ -123,6 +125,9 @@ impl Process {
             Some(_) => |only, route, bytes| only.is_none_or(|it| stays_within(it, route, bytes)),
             None => |only, route, bytes| only.is_none_or(|it| machine::gate(it, route, bytes)),
         };
+        let mut pulses = Pulses::resume(disk.pulses.clone(), &cx);
+        let (openings, saved_pulses) =
+            (pulses.take_openings(&cx).collect(), (cx.now, pulses.seen(&cx)));
         let mut process = Process {
             host: Host::new(cx, recovered).with_gate(gate),
             address: me,
@@ -135,8 +140,9 @@ impl Process {
             next_poll: Time::NEVER,
             clients: BTreeSet::new(),
             hearing: Hearing::default(),
-            pulses: Pulses::default(),
-            openings: BTreeMap::new(),
+            pulses,
+            saved_pulses,
+            openings,
             votes,
             executor,
             busy: Busy::default(),

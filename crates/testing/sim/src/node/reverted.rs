@@ -20,6 +20,8 @@ use crate::oracle::{Verdict, require};
 const EXCHANGE_PERIOD: Duration = Duration::from_millis(50);
 /// A peer that has exchanged messages with a process in this many periods must be able to tell it.
 const EXCHANGES_TO_TELL: usize = 4;
+/// A real node saves its pulses this often.
+const SAVE_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Reverts {
@@ -47,7 +49,7 @@ impl Reverts {
         self.exchanges = Some(BTreeMap::new());
     }
 
-    /// What peers exchange with the machine's new processes tells them nothing of the old ones.
+    /// What peers exchange from now on does not count. It is with the machine's new processes, or may be unsaved.
     pub fn on_restart(&mut self) {
         self.has_restarted = true;
     }
@@ -84,7 +86,11 @@ impl Process {
     }
 
     pub(super) fn act_on_pulses(&mut self) -> Result<(), Exit> {
-        self.openings.extend(self.pulses.take_openings(&self.host.cx));
+        let cx = &self.host.cx;
+        if cx.now.since(self.saved_pulses.0) >= SAVE_PERIOD {
+            self.saved_pulses = (cx.now, self.pulses.seen(cx));
+        }
+        self.openings.extend(self.pulses.take_openings(cx));
         self.pulses.known_later_by.map_or(Ok(()), |peer| Err(Exit::Reverted(peer)))
     }
 }
