@@ -11,7 +11,7 @@ An independent review checked each argument against the code, by reading and wit
 C is cut off. Either A is paused and B dies, or A chooses a write with B, and is reverted as B dies. Then C returns.
 
 **The proof holds,** if every other node that saw the write dies with B. One host can have them all. The first run has one pause, one cut and one death, and leaves a quorum, so it must be served (B5, D4).
-`a_revert_that_no_survivor_saw_is_served_like_a_pause_and_loses_a_write` plays both runs.
+`a_paused_acceptor_serves_with_one_that_was_cut_off` and `a_revert_that_no_survivor_saw_loses_no_write`, which is expected to fail, play the two runs.
 
 It does not cover two parts of the bug:
 
@@ -20,6 +20,7 @@ It does not cover two parts of the bug:
   It needs a holder of the true value to answer. If none does, a lone vote on the leader's machine looks the same with and without a revert, and without one it may be the last copy of a chosen value.
 - **A survivor that saw the lost future, and does not echo it.** It has restarted since, or has completed fewer than two round trips. Pulses on disk would catch some of those runs, at the price of writes on the path of every vote.
   That is more detection of a fault that stays undetectable, so we left it. The same goes for a hypervisor's count of restores, which not all offer.
+  Both now count as open bugs: [witness-forgets-a-revert](bugs/witness-forgets-a-revert.md), which is narrowed, and [hypervisor-is-not-asked](bugs/hypervisor-is-not-asked.md).
 
 ## A past grid
 
@@ -52,7 +53,7 @@ A bit flips after the last check, in the answer or in the code that checks.
 
 **That holds for the kind, and not for each case.** The pointer, index or buffer that the bug named could each get a checksum, and a later bit would still get through. So where the checks end is a choice of cost: the first ones took 13% more of the replicas' processor time.
 The panic has no such proof at all. But it is a crash, which the promises already survive, and catching it would not stop a wild pointer.
-`a_pointer_to_the_wrong_sound_chunk_gives_a_wrong_answer_and_only_an_audit_finds_it` and `an_altered_length_of_the_table_makes_a_write_panic` show both. Every check that exists stays.
+`a_pointer_to_the_wrong_sound_chunk_gives_no_wrong_answer` and `no_altered_index_makes_a_write_panic` show both. Every check that exists stays.
 
 ## What was wrong with the first wording
 

@@ -18,6 +18,7 @@ mod holes;
 mod lagging_shard;
 mod large_clusters;
 mod log_identity;
+mod lying;
 mod membership;
 mod missed_epochs;
 mod node_keys;
