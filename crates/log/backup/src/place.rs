@@ -214,8 +214,10 @@ impl Place {
         let (path, bytes) = (object.into(), Bytes::from(bytes));
         match self.store.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
             Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => {
-                Ok(self.get(object).await? == Some(bytes))
+            // A store gives the same answer while an earlier attempt is still on its way.
+            Err(conflict @ object_store::Error::AlreadyExists { .. }) => {
+                let found = self.get(object).await?.ok_or_else(|| failed(&self.name, conflict))?;
+                Ok(found == bytes)
             }
             Err(cause) => Err(failed(&self.name, cause)),
         }
@@ -351,6 +353,15 @@ pub(crate) fn failed(place: &str, cause: object_store::Error) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A link to nowhere stands for an upload that a store has begun and not finished.
+    #[tokio::test]
+    async fn a_conflict_with_an_object_that_is_not_there_is_a_failure_of_the_store() {
+        let folder = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("nowhere", folder.path().join("manifest")).unwrap();
+        let place = Place::new(folder.path().to_str().unwrap()).unwrap();
+        assert!(matches!(place.create("manifest", vec![1]).await, Err(Error::Store { .. })));
+    }
 
     /// None of these gets as far as a bucket's client.
     #[test]

@@ -88,11 +88,11 @@ struct Add {
 struct Replace {
     #[arg(value_name = "OLD", required_unless_present = "host")]
     old: Option<String>,
-    /// Replace every node of this machine by one on the machine that --with names. A new machine is put in the same zone
+    /// Replace every node of this machine by one on the machine that --with names. A new machine is put in the same zone, or in that of --zone
     #[arg(long, value_name = "OLD", conflicts_with = "old", requires = "with")]
     host: Option<String>,
     /// Use this member instead of adding one: a spare, or the new node of a replace that was cut short
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["name", "address", "http", "zone"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["name", "address", "http"])]
     with: Option<String>,
     #[command(flatten)]
     newcomer: Newcomer,
@@ -141,8 +141,8 @@ async fn carry_out(order: Order, operator: &mut Operator) -> anyhow::Result<()> 
         Order::Remove { names } => remove(operator, &names).await,
         Order::AddSpare(order) => machine::add_spare(operator, order).await,
         Order::Drain { host } => machine::drain(operator, &host).await,
-        Order::Replace(Replace { host: Some(old), with: Some(new), .. }) => {
-            machine::replace(operator, &old, &new).await
+        Order::Replace(Replace { host: Some(old), with: Some(new), newcomer, .. }) => {
+            machine::replace(operator, &old, &new, newcomer.place.zone.as_deref()).await
         }
         Order::Replace(order) => replace(operator, order).await,
         Order::Move { name, place } => relocate(operator, &name, place).await,
@@ -158,9 +158,9 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
     let is_replica = roles.contains(&Role::Replica);
     ensure!(is_replica || order.shard.is_none(), "only a replica has a shard; leave out --shard");
     let shard = is_replica.then(|| choose_shard(&membership, order.shard)).transpose()?;
-    let draft = Operator::draft(&membership, roles, shard);
+    let draft = operator.draft(&membership, roles, shard);
     let members = match &order.hosts {
-        Some(file) => missing_sidecars(&draft, file, order.base_port, &membership)?,
+        Some(file) => missing_sidecars(operator, &draft, file, order.base_port, &membership)?,
         None => vec![order.newcomer.complete(draft, &membership, operator)?],
     };
     let nodes = operator.add(&members, Purpose::Grow).await?;
@@ -175,6 +175,7 @@ async fn add(operator: &mut Operator, order: Add) -> anyhow::Result<()> {
 
 /// A sidecar like `draft` for each host that the hosts `file` marks for one, and that has none.
 fn missing_sidecars(
+    operator: &Operator,
     draft: &Member,
     file: &Path,
     port: u16,
@@ -194,7 +195,7 @@ fn missing_sidecars(
     let sidecar_on = |host: hosts::Host| {
         let (address, http) =
             (format!("{}:{port}", host.name), format!("{}:{}", host.name, port + 1));
-        let unplaced = Operator::draft(&next, draft.roles.clone(), None);
+        let unplaced = operator.draft(&next, draft.roles.clone(), None);
         next.next_id.0 += 1;
         Member { address, http, zone: host.zone, ..unplaced }
     };
@@ -234,10 +235,14 @@ async fn replace(operator: &mut Operator, order: Replace) -> anyhow::Result<()> 
     let old_name = order.old.context("name the node to replace")?;
     let old = id_of(&membership, &old_name)?;
     let Member { roles, shard, zone, .. } = membership.nodes[&old].clone();
+    ensure!(
+        order.with.is_none() || order.newcomer.place.zone.is_none(),
+        "the member that --with names has its zone already; leave out --zone"
+    );
     let heir = match &order.with {
         Some(name) => check_heir(&membership, old, id_of(&membership, name)?)?,
         None => {
-            let draft = Member { zone, ..Operator::draft(&membership, roles, shard) };
+            let draft = Member { zone, ..operator.draft(&membership, roles, shard) };
             let member = order.newcomer.complete(draft, &membership, operator)?;
             // A refusal at the last step would leave the new node behind.
             let mut outcome = Membership::clone(&membership);

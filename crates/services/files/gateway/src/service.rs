@@ -93,7 +93,9 @@ impl Service {
         answer!(request, Answer::Changed { version } => pb::SetAttrResponse { version })
     }
 
-    async fn delete(&self, request: Request<pb::DeleteRequest>) -> Reply<pb::DeleteResponse> {
+    async fn delete(&self, mut request: Request<pb::DeleteRequest>) -> Reply<pb::DeleteResponse> {
+        let format = caller(&request).client().format();
+        request.get_mut().fit(format);
         answer!(request, Answer::Done => pb::DeleteResponse {})
     }
 
@@ -107,7 +109,13 @@ impl Service {
         Ok(Response::new(pb::RenameResponse { version }))
     }
 
-    async fn txn(&self, request: Request<pb::TxnRequest>) -> Reply<pb::TxnResponse> {
+    async fn txn(&self, mut request: Request<pb::TxnRequest>) -> Reply<pb::TxnResponse> {
+        let format = caller(&request).client().format();
+        for step in &mut request.get_mut().ops {
+            if let Some(pb::txn_op::Op::Delete(delete)) = &mut step.op {
+                delete.fit(format);
+            }
+        }
         let txn = Txn::try_from(request.get_ref()).map_err(invalid)?;
         answer!(request, request.get_ref().identity, txn.op(), Answer::Txn(it) => txn_response(&txn, it))
     }
@@ -167,6 +175,7 @@ impl Service {
         let op = Op::CollectForget { path, receipt: parse_receipt(receipt)? };
         let forgotten = match execute(&request, identity, op, None).await? {
             Answer::Forgotten(is_forgotten) => Some(is_forgotten),
+            // The repeat of a write that format 5 ran.
             Answer::Done => None,
             _ => return Err(status(Error::Unreadable)),
         };
@@ -284,13 +293,7 @@ async fn write<T: Write>(
 
 /// A field whose zero destroys something has no default.
 fn required<T>(name: &str, field: Option<T>) -> Result<T, Status> {
-    field.ok_or_else(|| {
-        let why = format!(
-            "`{name}` must be given, and nothing was done; \
-             a client of release 0.2.0 leaves out a 0 or a false, so upgrade it to send one"
-        );
-        invalid(why)
-    })
+    field.ok_or_else(|| invalid(format!("`{name}` must be given, and nothing was done")))
 }
 
 fn parse_receipt(text: &str) -> Result<Receipt, Status> {
@@ -320,7 +323,7 @@ fn execute<T>(
     async move {
         let (caller, began) = (caller(request), Instant::now());
         let sending = async {
-            caller.check(op)?;
+            let permitted = caller.check(op)?;
             let _turn = caller.turn()?;
             let mut timeout = patience(request);
             if let Some(log) = request.unchecked_log().filter(|_| number.is_none() && !op.is_read())
@@ -329,15 +332,17 @@ fn execute<T>(
                 timeout = timeout.saturating_sub(began.elapsed());
             }
             let is_impatient = !caller.has_room_to_wait();
-            caller
-                .namespace()
-                .execute_locating(Terms { timeout, is_impatient, number }, &op, found_at)
-                .await
+            let terms = Terms { timeout, is_impatient, number };
+            let outcome = permitted.namespace().execute_locating(terms, &op, found_at).await;
+            // Nodes may know that this caller has lost the volume, while the gateway does not.
+            let is_denied = matches!(outcome, Err(Error::Failed(Failure::Denied)));
+            if let Some(it) = number.filter(|it| it.identity.is_in_anchored_session() && !is_denied)
+            {
+                caller.advice().review(permitted, it.identity.anchor());
+            }
+            outcome
         };
         let outcome = sending.await;
-        if let Some(number) = number.filter(|it| it.identity.is_in_anchored_session()) {
-            caller.advice().review(caller.namespace(), op, number.identity.anchor());
-        }
         let error = outcome.as_ref().map_or_else(|it| Some(it.name()), Answer::error_label);
         caller.count(op.label(), error, began.elapsed());
         outcome.map_err(|error| status_of(error, op))
