@@ -1,4 +1,4 @@
-"""A server that has been killed and started again must still echo a peer's last pulse, which tells that peer of a revert.
+"""A server that was killed and started again must still echo a peer's last pulse, which would tell it of a revert.
 
 The case reverts no virtual machine. It calls an acceptor as a leader that is down, and compares the echo that
 opens the connection before and after the acceptor's restart. With CONTROL=1 the acceptor is not restarted.
@@ -40,6 +40,7 @@ def scenario():
         if not CONTROL:
             cluster.kill(witness)
             cluster.start(witness)
+            wait_for(30, lambda: cluster.node(witness).get("pid"), "the acceptor does not start")
         after = echoed(cluster, witness, peer)
         return after != before, f"the acceptor echoed {before}, and then {after}"
 
