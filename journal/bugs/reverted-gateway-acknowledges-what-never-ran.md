@@ -37,3 +37,14 @@ The salt leaves a chance of 2^-24 for each count that is given out twice while i
 
 **Cost.** Each number, and each floor that a record carries, is three or four bytes longer. A stored result takes as much memory as before. A Go or Python client opens a new session after 8 million writes, and a Rust one after 4 billion.
 While a tenant is over its share of results, only the oldest of a Rust session's refused writes renews that session, as has always been so for Go and Python.
+
+We ran 150,000 operations a second for 6 s over 32 sessions, with one node of each role on four cores, in the `quick` profile. The builds before and after took turns, three times each, on a busy machine.
+
+| Workload | All network bytes, MB | Client's CPU, s | Replica's CPU, s |
+| --- | --- | --- | --- |
+| `larchmont`, before | 530 to 531 | 1.78 to 1.98 | 2.30 to 2.53 |
+| After | 536 | 1.82 to 1.85 | 2.37 to 2.60 |
+| `kv`, before | 165 | 1.08 to 1.19 | 1.88 to 2.12 |
+| After | 180 to 182 | 1.17 to 1.18 | 1.92 to 2.09 |
+
+So the file service sends 1% more, and the key-value store's small writes 10% more. The times differ by less than their noise. The peak rate, and Go and Python, were not measured.
