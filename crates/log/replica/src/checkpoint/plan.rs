@@ -153,6 +153,11 @@ impl Checkpoint {
         self.is_repair
     }
 
+    /// Whether partitions have moved here that no earlier checkpoint has.
+    pub fn saves_arrivals<F: Fs>(&self, journal_writer: &JournalWriter<F>) -> bool {
+        journal_writer.manifest_slot() < self.global.gained_at()
+    }
+
     /// If it `can_wait`, it need not outpace the journal.
     pub fn haste<F: Fs>(
         &self,
@@ -166,7 +171,7 @@ impl Checkpoint {
         let could_pass_limit =
             is_bulky && self.state_bytes + next > journal_writer.tuning.state_limit_bytes;
         // The log also cannot be trimmed until partitions that migrated here have been saved.
-        if could_pass_limit || journal_writer.manifest_slot() < self.global.gained_at() {
+        if could_pass_limit || self.saves_arrivals(journal_writer) {
             return Ok(Haste::Utmost);
         }
         if can_wait && !self.is_late && !self.is_repair {
@@ -194,6 +199,14 @@ impl Checkpoint {
 
     pub fn is_done(&self) -> bool {
         self.files.is_empty()
+    }
+
+    /// Whether the next file is the manifest, and some of its slots have yet to be saved. The journal takes no
+    /// slot that a manifest covers, so an archiver or a peer would never get those.
+    pub fn awaits_save<F: Fs>(&self, journal_writer: &JournalWriter<F>) -> bool {
+        matches!(self.files.front(), Some((FileId::Manifest, _)))
+            && !self.is_stuck
+            && journal_writer.has_yet_to_save(self.global.slot())
     }
 
     /// Writes the next file, or passes over it for lack of room. After that the manifest gives the error of
