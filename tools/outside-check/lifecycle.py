@@ -194,7 +194,7 @@ def old_folders_are_refused(t, folder, old_binary):
     with running(old_binary, folder, "--lanes", "1") as old:
         ask(old, "mkdir", path="/v")
         talks = Program(t.binary, old.config).run("stat", "/v", "--timeout", 3).returncode == 0
-        if " 0.3." in old.run("--version").stdout:
+        if " 0.4." in old.run("--version").stdout:
             t.holds(talks, "this release's client cannot use a cluster of the last release")
         else:
             t.holds(not talks, "two wire versions talked")
