@@ -41,12 +41,14 @@ impl Sequel {
             let age = taken.elapsed().unwrap_or_default();
             return Ok(Sequel { age, is_incomplete: true, ..Sequel::default() });
         };
-        let (timeline, mut sequel) =
+        let (mut timeline, mut sequel) =
             (Timeline::read(place, name, Extent::Newest).await?, Sequel::default());
+        // The later commands count whether or not their moments can be proven.
+        timeline.accept_unproven();
         let Some(newest) = timeline.newest().filter(|&it| it > manifest.slot) else {
             return Ok(sequel);
         };
-        let newest_ms = timeline.newest_ms().unwrap_or_default();
+        let newest_ms = timeline.newest_segment().map_or(0, |it| it.latest_ms);
         sequel.age = Duration::from_millis(newest_ms.saturating_sub(manifest.taken_ms));
         if manifest.are_contents_assumed {
             return Ok(sequel);
