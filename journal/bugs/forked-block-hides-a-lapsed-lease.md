@@ -1,0 +1,11 @@
+# forked-block-hides-a-lapsed-lease
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A Python process forked inside a lease's `with` block, and the parent released the lease. The child left the block with no error. Its `held` was false, and its token was fenced.
+
+**Cause.** `Lease.__exit__` asks whether the lease was held throughout only if `release` raises. In a forked process that returns at once.
+
+**Open.** No fix has been tried. The next step is to raise `LeaseLapsed` in any other process than the lease's own.
+
+**Test.** The fault case of this name is expected to fail.
