@@ -11,4 +11,4 @@ The audit record also keeps a name from getting a key of another kind, which wou
 
 **Test.** `a_volume_is_taken_from_a_key_of_which_the_operator_has_no_copy`.
 
-**Cost.** The first `--force` for a client of some volumes adds a line even if they stay the same, and `health` then asks for `ca.pem` to be copied.
+**Cost.** The first `--force` for a client adds a line even if its volumes stay the same, and `health` then asks for `ca.pem` to be copied.

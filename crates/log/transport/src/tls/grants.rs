@@ -116,7 +116,7 @@ pub fn record_grant(folder: &Path, new: &Holder, may_have_keys: bool) -> Result<
     let Some(grant) = new.kind.grant() else { return Ok(false) };
     let is_needed = match Grants::of(&read(&folder.join("ca.pem"))?).get(&new.name) {
         Some(recorded) => recorded != grant,
-        None => may_have_keys && *grant != Grant::All,
+        None => may_have_keys,
     };
     Ok(is_needed && add_line(folder, |_| Some(line(&new.name, grant)))?)
 }
