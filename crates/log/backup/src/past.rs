@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use gridlog_protocol::{PartitionId, Position, ShardId, StateMachine};
+use gridlog_protocol::{LogId, PartitionId, Position, ShardId, StateMachine};
 use gridlog_storage::RealFs;
 use indicatif::ProgressBar;
 
@@ -17,6 +17,7 @@ pub struct Past<S> {
     manifest: Manifest,
     replayed: BTreeSet<ShardId>,
     partitions: BTreeMap<PartitionId, S>,
+    log: Option<LogId>,
     log_ms: u64,
     last_position: Position,
     undecided: BTreeMap<Position, u32>,
@@ -29,8 +30,8 @@ impl<S: StateMachine> Past<S> {
         if manifest.uneven.is_some() || manifest.is_of_release_0_1() {
             return Err(Error::NotOneMoment(place.to_string()));
         }
-        let (replayed, partitions, log_ms, last_position, undecided) = Default::default();
-        Ok(Past { place, manifest, replayed, partitions, log_ms, last_position, undecided })
+        let (replayed, partitions, log, log_ms, last_position, undecided) = Default::default();
+        Ok(Past { place, manifest, replayed, partitions, log, log_ms, last_position, undecided })
     }
 
     /// Replays the shards that own the `needed` partitions, one at a time in the empty folder `scratch`, and
@@ -51,6 +52,7 @@ impl<S: StateMachine> Past<S> {
         for copy in share {
             let (at, snapshots) = replay.shard::<S, _>(copy, &scratch, &mut Vec::new()).await?;
             (self.log_ms, self.last_position) = (at.log_ms(), at.last_position());
+            self.log = at.log();
             for mut snapshot in snapshots.into_iter().filter(|it| wanted(it.partition())) {
                 self.undecided.extend(snapshot.undecided());
                 snapshot.abort_undecided();
@@ -73,6 +75,11 @@ impl<S: StateMachine> Past<S> {
 
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// The log that the replayed shards come from.
+    pub fn log(&self) -> Option<LogId> {
+        self.log
     }
 
     pub fn log_ms(&self) -> u64 {

@@ -250,6 +250,14 @@ impl Store {
         })
     }
 
+    /// The files whose leases live at `log_ms`.
+    pub fn leased_ids(&self, log_ms: u64) -> impl Iterator<Item = u64> {
+        self.leases.from(Key::default()).filter_map(move |leased| {
+            let record = self.get(leased.parent, str::from_utf8(&leased.name).ok()?)?.unpack();
+            record.live_grant(log_ms).and(Some(record.id))
+        })
+    }
+
     /// Looks below a directory for a grant that `is_wanted`, among at most about `most` entries.
     pub fn find_grant_below(
         &self,

@@ -14,6 +14,7 @@
 
 mod floor;
 mod queue;
+mod remnants;
 mod restoring;
 
 use std::collections::BTreeSet;
