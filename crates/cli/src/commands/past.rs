@@ -23,6 +23,8 @@ type Visit<'a> = dyn FnMut(&str, FullEntry) -> anyhow::Result<()> + 'a;
 
 pub struct PastTree {
     pub past: Past<Namespace>,
+    /// The partitions that held a part of the volume, unless the tree is `/`.
+    holders: BTreeSet<PartitionId>,
 }
 
 /// The ranges of each split directory of one volume, by its path.
@@ -43,20 +45,25 @@ impl PastTree {
         let manifest = moment.find(&place, false).await?;
         eprintln!("Reading slot {}, of {}.", manifest.slot, moment::time(manifest.taken_ms));
         let (scratch, bar) = (moment::scratch_folder()?, moment::progress("replaying", 0));
-        let (mut tree, home) = (PastTree { past: Past::of(place, manifest)? }, partition_of(top));
+        let mut tree = PastTree { past: Past::of(place, manifest)?, holders: BTreeSet::new() };
+        let home = partition_of(top);
         tree.past.load(|it| it == home || top == "/", |_| true, scratch.path(), &bar).await?;
         if top != "/" {
             let path = &join("/", volume_of(top));
             let Reply::Ok(Answer::Holders(holders)) = tree.ask(home, Op::Holders { path })? else {
                 bail!("the backup does not say who held {}", escape::line(path))
             };
-            let holders = BTreeSet::from_iter(holders);
-            let is_holder = |id| holders.contains(&id);
+            tree.holders.extend(holders);
+            let is_holder = |id| tree.holders.contains(&id);
             tree.past.retain(is_holder);
             tree.past.load(is_holder, is_holder, scratch.path(), &bar).await?;
         }
         bar.finish_and_clear();
         Ok(tree)
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = &Namespace> {
+        self.holders.iter().filter_map(|&id| self.past.partition(id))
     }
 
     pub fn stat(&self, path: &str) -> anyhow::Result<FullEntry> {

@@ -95,14 +95,8 @@ async fn check_random_histories(setting: &str, is_final: bool) {
         site.run(&format!("rollback {volume} --from monday"));
         assert_eq!(listing(&site, volume), *monday, "{volume}");
         assert_eq!(site.run(&format!("rollback {volume} --from monday --dry-run")), "");
-        // What has just returned is older than Tuesday, and so stays.
-        let said =
-            site.command(&format!("rollback {volume} --from tuesday")).output().unwrap().stderr;
-        let (said, now) = (String::from_utf8(said).unwrap(), listing(&site, volume));
-        assert!(
-            tuesday.iter().all(|it| now.contains(it)) && !said.contains("cannot"),
-            "{volume}: {said}"
-        );
+        site.run(&format!("rollback {volume} --from tuesday"));
+        assert_eq!(listing(&site, volume), *tuesday, "{volume}");
     }
     site.check_replicas_agree().await;
 }
@@ -205,6 +199,10 @@ async fn deletes_make_room_under_a_full_quota_and_a_file_that_replaced_another_s
     site.run("rollback /v/photos --from monday");
     assert_eq!(listing(&site, "/v/photos"), then);
     run_all(&site, &["rm /v/photos/a", "create /v/photos/a"]);
+    site.run("rollback /v/photos --from monday");
+    assert_eq!(listing(&site, "/v/photos"), then);
+    // The old file waits at the volume's top, so only that quota must have room for both.
+    run_all(&site, &["rm /v/photos/a", "create /v/photos/a", "quota set /v --names 6"]);
     site.refuses("rollback /v/photos --from monday", "/v/photos/a: a quota would be exceeded");
     site.run("stat /v/photos/a");
 }

@@ -2,29 +2,51 @@
 //!
 //! **Safety never depends on the comparison of the two trees.** The present one is read over time, so it may be
 //! wrong or out of date. But only the cluster can bring an ID back, every other write is guarded, and what is deleted
-//! goes to the trash. A rollback keeps no state, so after a crash it is simply run again.
+//! goes to the trash. A rollback's only state is the names of its `staging`, so after a crash it is simply run again.
 //!
-//! `plan` chooses the writes by comparing two `tree`s, `send` sends one, and `run` has the order of the work.
+//! `then` and `read` fill two `tree`s, `plan` and `clearing` choose the writes, and `batch` and `send` send them.
+//! `run` has the order of the work, and `report` the words.
 
+mod batch;
+mod clearing;
 mod plan;
+mod read;
+mod report;
 mod run;
 mod send;
+mod staging;
+#[cfg(test)]
+mod tests;
+mod then;
 mod tree;
 
-use anyhow::{Context, ensure};
+use std::io::{self, BufWriter, Write};
+
+use anyhow::ensure;
 use gridlog_client::{Cluster, Error, Namespace};
 use gridlog_cluster::stock;
-use gridlog_metadata::api::{self, Op, volume_of};
+use gridlog_metadata::api::{Answer, Op, volume_of};
 use gridlog_program::moment::Moment;
 use gridlog_protocol::Position;
+use indicatif::{ProgressBar, ProgressStyle};
 
 use self::plan::Plan;
+use self::report::Changes;
 use self::run::Run;
-use self::tree::{ANCHOR, Tree};
+use self::send::Files;
+use self::then::Then;
 use super::past::{PastTree, join};
-use crate::common::{ConfigPath, Timeout, block_on};
+use crate::common::{ConfigPath, Timeout, block_on, eprintln};
 use crate::session::with_client;
 use crate::{errors, escape};
+
+/// The order of a round's writes comes from hash tables, and a test's seed must repeat it.
+#[cfg(test)]
+type Hashing = foldhash::fast::FixedState;
+#[cfg(not(test))]
+type Hashing = foldhash::fast::RandomState;
+type HashMap<K, V> = std::collections::HashMap<K, V, Hashing>;
+type HashSet<K> = std::collections::HashSet<K, Hashing>;
 
 /// Make a directory or a volume as it was in a backup, or at a moment of an archive
 ///
@@ -61,62 +83,73 @@ pub fn run(args: Args, config: &ConfigPath) -> anyhow::Result<()> {
         "{} is of another cluster, in which the same IDs may name other files",
         args.from
     );
-    let (volume_id, (past, unread)) = (then.stat(volume)?.attributes.id, read_past(&then, top)?);
+    let (volume_id, past) = (then.stat(volume)?.attributes.id, Then::read(&then, top)?);
     then.past.retain(|_| false);
     with_client(&args.timeout, &cluster, async |client| {
         let files = &Namespace::from(client);
-        let explain = |error| errors::about(error, Op::Stat { path: volume }, &cluster);
+        let live = &Live { files, cluster: &cluster };
+        let explain = |error| live.explain(error, volume);
+        let present_id = files.stat(volume).await.map_err(explain)?.id;
+        // The client stays with the log of its first answer.
         ensure!(
-            files.stat(volume).await.map_err(explain)?.id == volume_id,
+            then.past.log().is_none_or(|log| Some(log) == cluster.directory().log()),
+            "{} is of another log than the one that this cluster runs, so the same IDs may name other files",
+            args.from
+        );
+        ensure!(
+            present_id == volume_id,
             "{} has been made again since then, so nothing of that volume is left",
             escape::line(volume)
         );
         ensure!(
-            !args.assume_contents || !collects(files, volume).await.map_err(explain)?,
+            !args.assume_contents || !live.collects(volume).await.map_err(explain)?,
             "--assume-contents is refused for a volume that collects, since its collectors may be \
              told to erase the former contents"
         );
-        let top_id = past.children(ANCHOR).next().context("the past has no top")?;
-        let (in_trash, dead, stand_ins, obstacles, settled) = Default::default();
-        let plan = Plan {
-            present: Tree::below(&past.path(ANCHOR)),
-            past,
-            since: then.past.last_position().0,
-            is_new: &|id| then.past.is_before(Position(id)),
-            assumes_contents: args.assume_contents,
-            aside_prefix: format!(".rollback-{top_id}-"),
-            keeps_overwritten: false,
-            in_trash,
-            dead,
-            stand_ins,
-            obstacles,
-            settled,
-            unread,
-        };
-        Run::new((files, &cluster), top, plan, args.dry_run).finish().await
+        let is_new = &|id| then.past.is_before(Position(id));
+        roll_back(live, top, Plan::new(top, past, is_new, args.assume_contents), args.dry_run).await
     })
 }
 
-fn read_past(then: &PastTree, top: &str) -> anyhow::Result<(Tree, Vec<String>)> {
-    let anchor = top.rsplit_once('/').map(|it| it.0).filter(|it| !it.is_empty());
-    let (mut tree, mut above) = (Tree::below(anchor.unwrap_or("/")), vec![(0, ANCHOR)]);
-    let unread = then.walk(top, &mut |path, entry| {
-        let (depth, id) = (path.matches('/').count(), entry.attributes.id);
-        above.retain(|it| it.0 < depth);
-        let is_unique = tree.insert(above[above.len() - 1].1, entry);
-        ensure!(
-            is_unique,
-            "two entries had the ID {id} then, so a rollback cannot tell them apart"
-        );
-        above.push((depth, id));
-        Ok(())
-    })?;
-    Ok((tree, unread))
+async fn roll_back(
+    files: &Live<'_>,
+    top: &str,
+    plan: Plan<'_>,
+    is_dry: bool,
+) -> anyhow::Result<()> {
+    let style =
+        ProgressStyle::with_template("rolling back {bar:30} {human_pos} of {human_len} writes");
+    let progress = if is_dry { ProgressBar::hidden() } else { ProgressBar::new(0) };
+    let progress = progress.with_style(style.expect("the template is sound"));
+    let mut out = BufWriter::new(io::stdout());
+    let changes = Changes::listed_in(is_dry.then_some(&mut out));
+    let mut run = Run { files, top, plan, is_dry, changes, progress, successes: 0 };
+    run.finish().await?;
+    run.progress.finish_and_clear();
+    let (problems, summary) = (report::problems(&run.plan), run.changes.summary());
+    let notes = run.changes.notes;
+    out.flush()?;
+    notes.iter().chain(&problems).for_each(|line| eprintln!("{line}"));
+    eprintln!("{}: {summary}", if is_dry { "To do" } else { "Done" });
+    ensure!(
+        problems.is_empty(),
+        "{} entries are not as they were, as listed above",
+        problems.len()
+    );
+    Ok(())
 }
 
-async fn collects(files: &Namespace, volume: &str) -> Result<bool, Error> {
-    match files.collect_list(volume, None, u64::MAX).await {
-        Err(Error::Rejected(api::Error::Invalid)) => Ok(false),
-        listed => listed.map(|_| true),
+struct Live<'a> {
+    files: &'a Namespace,
+    cluster: &'a Cluster,
+}
+
+impl Files for Live<'_> {
+    async fn execute(&self, op: Op<'_>) -> Result<Answer, Error> {
+        self.files.execute(op).await
+    }
+
+    fn explain(&self, error: Error, path: &str) -> anyhow::Error {
+        errors::about(error, Op::Stat { path }, self.cluster)
     }
 }
