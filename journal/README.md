@@ -100,6 +100,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Fast clients](shared-streams.md) in Go, Python and `pipe`, and [a thousand watchers](many-watchers.md)
 - [Narrow keys, a host's share, and an archive](archive.md)
 - [One volume's past: a listing, a rollback, and a floor](rollback.md)
+- [A rollback that knows before it writes](rollback-rules.md): the planner's rules, and its random histories
 - [A restore on more than one core](a-parallel-restore.md)
 - [One format number](one-format-number.md), and upgrading a cluster in place
 - [Format 5](format-5.md), and testing it against the real release before it
