@@ -1,8 +1,8 @@
 """A rollback that has been killed must be undone by one to the moment before it, or finished by running it again.
 
 A tenant deletes `photos`, makes it again and writes three files. A rollback to before the delete is killed just before
-it first writes to one of those, when the old directory is out of the trash. Either way, the whole volume must then be as
-it was at the chosen moment, with every ID.
+it first writes to one of those, when the old directory is out of the trash. Either way, the whole volume must then be
+as it was at the chosen moment, with every ID.
 
 CONTROL=1 lets the first rollback end.
 """

@@ -220,7 +220,7 @@ impl<'a> Plan<'a> {
             && !self.merged.contains(&past)
     }
 
-    fn staged(&self, id: u64) -> Option<Staged<'_>> {
+    pub fn staged(&self, id: u64) -> Option<Staged<'_>> {
         let is_staged = self.present.contains(id) && self.present.parent(id) == STAGING;
         is_staged.then(|| Staged::parse(&self.present.get(id).name)).flatten()
     }

@@ -109,11 +109,20 @@ impl<F: Files> Reader<'_, '_, F> {
                 match entries {
                     Ok(entries) => directories.extend(self.add(id, entries)),
                     Err(Invalid) => self.plan.found.unread.push(self.plan.present.path(id)),
-                    Err(_) => _ = self.plan.obstacles.insert(id, Obstacle::Changed),
+                    Err(_) => self.note_change(id),
                 }
             }
         }
         Ok(())
+    }
+
+    /// What a rollback of another path has staged comes and goes, and that is no concern of this one.
+    fn note_change(&mut self, id: u64) {
+        let plan = &mut *self.plan;
+        let staged = plan.present.ancestry(id).last().and_then(|top| plan.staged(top));
+        if plan.past().contains(id) || staged.is_none_or(|it| plan.staging.owns(&it)) {
+            plan.obstacles.insert(id, Obstacle::Changed);
+        }
     }
 
     /// A list takes no guard, and the tenant may have put another directory at the path.
@@ -152,8 +161,7 @@ impl<F: Files> Reader<'_, '_, F> {
 
     fn add_deleted(&mut self, TrashEntry { id, path, kind, deleted_ms, .. }: TrashEntry) {
         if self.plan.present.contains(id) {
-            self.plan.obstacles.insert(id, Obstacle::Changed);
-            return;
+            return self.note_change(id);
         }
         if self.was_leased(id) {
             self.note_place(id, &path);

@@ -8,8 +8,8 @@
 //! above it. `l` marks an entry that was alive, and `t` one from the trash. The label is the entry's own path, which
 //! the trash then shows if the entry goes back there.
 //!
-//! **Invariant: nothing at or below a `t` name was alive before a rollback put it there.** So all of it may go back to
-//! the trash at once.
+//! **Invariant: nothing at or below a `t` name has to stay alive.** It has come from the trash, or is a successor
+//! that has been exchanged away. So all of it may go to the trash at once.
 //!
 //! Only an old directory that is taking over from a newer one waits elsewhere, which is beside that one.
 //!

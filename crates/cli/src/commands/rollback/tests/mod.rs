@@ -6,6 +6,8 @@ mod tenant;
 mod volume;
 
 use std::cell::RefCell;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
 
 use gridlog_client::{Error, Failure};
 use gridlog_metadata::api::{Answer, Op};
@@ -61,9 +63,20 @@ impl Rollback<'_> {
         let (changes, progress) = (Changes::listed_in(Some(&mut out)), ProgressBar::hidden());
         let files = &Hooked(RefCell::new((volume, hook)));
         let mut run = Run { files, top, plan, is_dry, changes, progress, successes: 0 };
-        tokio::runtime::Builder::new_current_thread().build()?.block_on(run.finish())?;
+
+        poll_to_its_end(run.finish())?;
         let problems = problems(&run.plan);
         let changes = String::from_utf8(out)?.lines().map(String::from).collect();
         Ok(Said { changes, problems })
+    }
+}
+
+/// Every request is answered at once, so a rollback waits for nothing, and one can run inside another's hook.
+fn poll_to_its_end<T>(future: impl Future<Output = T>) -> T {
+    let mut future = pin!(future);
+    loop {
+        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return output;
+        }
     }
 }

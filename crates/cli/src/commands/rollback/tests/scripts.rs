@@ -409,3 +409,27 @@ fn a_volume_that_is_out_of_memory_is_rid_of_its_newer_files() {
     let said = rollback.run(volume);
     assert!(said.problems.is_empty(), "rollback-needs-free-memory: {said:?}");
 }
+
+#[test]
+fn rollbacks_of_two_directories_do_not_disturb_each_other() {
+    let mut start = volume_with(&["photos/a", "docs/", "docs/old/", "docs/old/a", "docs/b"]);
+    let (backup, then) = (&start.clone(), start.show());
+    for path in ["/v/photos/a", "/v/docs/old", "/v/docs/b"] {
+        start.delete(path, false).unwrap();
+    }
+    start.make_all(&["photos/a", "docs/b"], "today");
+    let docs = Rollback { top: "/v/docs", backup };
+    for (writes, requests) in (0..4).flat_map(|writes| (0..12).map(move |it| (writes, it))) {
+        let (volume, mut sent) = (&mut start.clone(), 0);
+        assert!(docs.interrupt(volume, writes));
+        let finish_docs = &mut |volume: &mut Volume, _: Op<'_>| {
+            if sent == requests {
+                docs.run(volume).names(&[]);
+            }
+            sent += 1;
+            None
+        };
+        Rollback { top: PHOTOS, backup }.run_with(volume, false, finish_docs).unwrap().names(&[]);
+        assert_eq!(volume.show(), then);
+    }
+}
