@@ -221,7 +221,7 @@ async fn a_newer_file_goes_once_the_one_that_it_replaced_has_found_room() {
 async fn former_data_returns_only_if_the_present_data_will_be_reported() {
     let site = acme().await;
     run_all(&site, &["collect on /v --overwrites --floor 1h", "set-attr /v/photos/a --data two"]);
-    site.run("collect on /v");
+    site.run("collect on /v --no-overwrites --floor 1h");
     site.refuses("rollback /v --from monday", "would not report the present data");
     run_all(&site, &["collect on /v --overwrites", "rollback /v --from monday"]);
     assert_eq!(site.files.stat_full("/v/photos/a").await.unwrap().1.data, b"one");
