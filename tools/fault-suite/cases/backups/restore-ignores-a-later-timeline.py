@@ -41,8 +41,7 @@ def judge(erased, *moment):
         return False, "the restore was refused"
     with Launched(name="last") as cluster:
         is_back = cluster.ask("stat", path="/v/file").get("id") == erased
-    is_told = "erased" in done.stderr
-    return is_back, f"the restore exited 0, {'with a' if is_told else 'with no'} warning; the erased file is back: {is_back}"
+    return is_back, f"the restore exited 0; the erased file is back: {is_back}"
 
 
 def scenario():

@@ -1,4 +1,4 @@
-"""`export` of a file whose name has a newline and then what looks like a record exits 0. `import` must take the listing.
+"""`export` of a file whose name has a newline and then what looks like a record exits 0. `import` must take it.
 
 CONTROL=1 exports the file's directory.
 """

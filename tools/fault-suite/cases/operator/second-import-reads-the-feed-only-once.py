@@ -46,7 +46,7 @@ def scenario():
         if CONTROL:
             rename()
         # The pipe stands for the minutes that a large listing takes to come as far as the first run did.
-        second = cluster.spawn("import", "-", "--into", "/v", stdin=subprocess.PIPE, stderr=open(site.path("said"), "w"))
+        second = cluster.spawn("import", "-", "--into", "/v", stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)
         second.stdin.write("".join(records[: FIRST // 2]))
         second.stdin.flush()
         time.sleep(2)
