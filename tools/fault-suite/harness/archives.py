@@ -43,16 +43,17 @@ class Bucket:
         end(self.server)
 
 
-def windows(place: str = PLACE) -> list[tuple[int, int]]:
+def windows(place: str = PLACE, *flags: str) -> list[tuple[int, int]]:
     """The first and last slots of each window."""
-    found = re.findall(r"(?m) (\d+) +(\d+) *$", site.attempt("archive", "status", place).stdout)
+    found = re.findall(r"(?m) (\d+) +(\d+) *$", site.attempt("archive", "status", place, *flags).stdout)
     return [(int(first), int(last)) for first, last in found]
 
 
-def catch_up(cluster: Any, place: str = PLACE, seconds: float = 60) -> int:
+def catch_up(cluster: Any, place: str = PLACE, seconds: float = 60, *flags: str) -> int:
     """Waits until the archive has every write so far, and returns its last slot."""
     present = max(it["replica"]["applied"] for it in cluster.nodes().values() if it.get("replica"))
-    last = wait_for(seconds, lambda: [it for it in windows(place)[-1:] if it[1] > present], "the archive is stuck", 0.5)
+    stuck = "the archive is stuck"
+    last = wait_for(seconds, lambda: [it for it in windows(place, *flags)[-1:] if it[1] > present], stuck, 0.5)
     return int(last[0][1])
 
 

@@ -11,7 +11,7 @@ import time
 from datetime import UTC, datetime
 
 from harness.archives import catch_up
-from harness.case import CONTROL, main, need, short
+from harness.case import CONTROL, main, need, short, wait_for
 from harness.cluster import ONE_OF_EACH, Launched
 from harness.programs import end, site
 
@@ -60,13 +60,14 @@ def scenario():
     site.restore(VAULT, "second", "--at", "latest")
     with Launched(name="second") as cluster:
         archiver = cluster.spawn("archive", "run", "--to", VAULT)
-        time.sleep(4)
+        (second,) = wait_for(60, lambda: timelines() - {first}, "the new cluster was not archived")
+        catch_up(cluster, VAULT, 60, "--timeline", second)
         if BEGUN:
             cluster.run("collect", "on", "/v", "--floor", "10s")
-        (second,) = timelines() - {first}
+        time.sleep(2)
         early = datetime.now(UTC).isoformat()
         erased = delete_and_collect(cluster, 12)
-        time.sleep(4)
+        catch_up(cluster, VAULT, 60, "--timeline", second)
         end(archiver)
     chosen = (early, second) if CONTROL else (f"slot:{moment}", first)
     return judge(erased, "--at", chosen[0], "--timeline", chosen[1])
