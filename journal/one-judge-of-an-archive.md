@@ -25,7 +25,7 @@ A hash can be missing for hours, so a search reads four segments in a row, then 
 
 ## Holes
 
-The shards' journals always end at different slots, so slots beyond the newest are normal. It is a hole if every owner has some, or if any are over 30 s later.
+The shards' journals always end at different slots, so slots beyond the newest are normal. It is a hole if every owner has some, or if any are over 30 s later. From 3 s on, `latest` says how much it leaves out. A refusal from there on would have raised the alert whenever one shard caught up after another.
 A listing of a folder that grows can miss one segment and have the next, so a hole counts only if a second listing has it at the same slot.
 A gap before the last window is shown, and is no failure: nothing can tell it from an outage, and nothing could mend it.
 
@@ -36,4 +36,4 @@ and a base from during it. `Lane::digests` covers only the partitions that a sha
 
 ## Left as it is
 
-`status` does not replay, so it can offer a moment whose base is wrong. A restore of it fails, or falls back. A no-op that fills a hole has the new leader's time, so a time within that failover may be refused as ambiguous. The error names a slot.
+`status` does not replay, so it can offer a moment whose base is wrong. A restore of it fails, or falls back.

@@ -8,6 +8,6 @@
 
 **Fix.** They are now counted down from the end of the backup's generation, after those of copied files. A directory that the repair makes up takes one from its partition's own share, so hosts agree whatever their order of work. IDs that an earlier release gave out stay as they are, so a cluster that has some should stay below generation 16.
 
-**Test.** `assert_no_guard_matches_twice`, in the random and fixed tests of uneven backups, now demands that no ID or version is beyond the log.
+**Test.** `assert_no_guard_matches_twice`, in the random and fixed tests of uneven backups, now demands that no ID or version is beyond the log. The script that found it can no longer set itself up, since it looks for an ID from 2^52 up, and 300,000 renumbered directories now have none.
 
 **Cost.** Two methods of `UnevenRepair` have changed, and hosts of two releases may not share an uneven restore.

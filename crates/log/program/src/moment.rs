@@ -55,6 +55,12 @@ impl Moment {
         if when == When::Latest && must_have_ended {
             timeline.check_ended(&manifest, own).await?;
         }
+        if let Some(lost) = timeline.left_out().filter(|_| when == When::Latest) {
+            let lost = lost.as_secs();
+            eprintln!(
+                "warning: one shard's journal ends {lost} s before another's, so those seconds are left out"
+            );
+        }
         for (shard, proven) in manifest.unproven_ends() {
             match proven {
                 Some(slot) => {

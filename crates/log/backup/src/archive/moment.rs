@@ -2,8 +2,12 @@
 //!
 //! A slot's time is its leader's wall clock, so the times are not sorted: clocks jump, and leaders change.
 
-use gridlog_protocol::Slot;
+use std::time::Duration;
 
+use gridlog_protocol::Slot;
+use gridlog_protocol::wire::value::Stamp;
+
+use super::judge::GROWTH_WAIT;
 use super::segment::{Segment, time_of};
 use super::{ArchiveError, Extent, Timeline};
 use crate::{Error, Place};
@@ -52,6 +56,15 @@ impl Timeline {
         }
     }
 
+    /// How far some shard's journal goes on beyond the newest slot, if that is more than the archivers'
+    /// rounds explain.
+    pub fn left_out(&self) -> Option<Duration> {
+        let (newest, end) = (self.newest()?, self.newest_segment()?);
+        let later = self.objects.segments.iter().filter(|it| it.last > newest);
+        let apart_ms = later.map(|it| it.latest_ms).max()?.saturating_sub(end.latest_ms);
+        Some(Duration::from_millis(apart_ms)).filter(|&it| it > GROWTH_WAIT)
+    }
+
     /// Fails unless the moment can be restored.
     pub async fn slot_at(&self, when: When) -> Result<Slot, Error> {
         let (slot, outside) = match (when, &self.shortfall) {
@@ -75,13 +88,21 @@ impl Timeline {
         // Every shard has every slot, and cuts its segments at other places.
         let bound = later.clone().map(|it| it.last).min().ok_or(ArchiveError::TimeOutside)?;
         for segment in later.filter(|it| it.first <= bound) {
-            slots.extend(self.times_in(segment).await?);
+            slots.extend(self.stamps_in(segment).await?);
         }
-        let first_later = slots.iter().filter(|it| it.1 >= ms).map(|it| it.0).min();
-        let mut slot = Slot(first_later.ok_or(ArchiveError::TimeOutside)?.0.saturating_sub(1));
-        if slots.iter().any(|it| it.0 > slot && it.1 < ms)
-            || segments.iter().any(|it| it.first > slot && (1..ms).contains(&it.earliest_ms))
-        {
+        let first_later = slots.iter().filter(|it| it.1.wall_ms >= ms).min_by_key(|it| it.0);
+        let &(first_later, Stamp { ballot, .. }) = first_later.ok_or(ArchiveError::TimeOutside)?;
+        let mut slot = Slot(first_later.0.saturating_sub(1));
+        // A new leader's no-op fills a hole before older slots, and none of those ran until then.
+        let goes_back =
+            |it: &(Slot, Stamp)| it.0 > slot && it.1.wall_ms < ms && it.1.ballot >= ballot;
+        let mut is_ambiguous = slots.iter().any(goes_back);
+        let mut earlier =
+            segments.iter().filter(|it| it.first > slot && (1..ms).contains(&it.earliest_ms));
+        while !is_ambiguous && let Some(segment) = earlier.next() {
+            is_ambiguous = self.stamps_in(segment).await?.iter().any(goes_back);
+        }
+        if is_ambiguous {
             return Err(ArchiveError::AmbiguousTime(slot).into());
         }
         // A slot that has no time, or is missing, may be later than `ms` too.
@@ -97,7 +118,11 @@ impl Timeline {
 
     /// The slots of a segment that have a time, each with that time.
     pub(super) async fn times_in(&self, segment: &Segment) -> Result<Vec<(Slot, u64)>, Error> {
-        let slots = self.slots_of(segment).await?;
-        Ok(slots.iter().filter_map(|(slot, value)| Some((*slot, time_of(value)?))).collect())
+        Ok(self.stamps_in(segment).await?.into_iter().map(|it| (it.0, it.1.wall_ms)).collect())
+    }
+
+    async fn stamps_in(&self, segment: &Segment) -> Result<Vec<(Slot, Stamp)>, Error> {
+        let timed = self.slots_of(segment).await?.into_iter().filter(|it| time_of(&it.1).is_some());
+        Ok(timed.map(|(slot, value)| (slot, value.stamp)).collect())
     }
 }

@@ -152,6 +152,21 @@ async fn a_time_that_the_clock_passed_twice_names_no_slot() {
     assert_eq!(timeline.slot_at(When::Time(35)).await.unwrap(), Slot(4));
 }
 
+#[tokio::test]
+async fn a_time_within_a_failover_is_the_slot_before_the_first_hole() {
+    let archive = Archive::of(1, 1);
+    let value = |(round, wall_ms)| {
+        Value::no_op(Stamp { ballot: Ballot { round, ..Ballot::default() }, wall_ms, clock: None })
+    };
+    archive.base(0, 1).await;
+    archive.store(0, 2, &[(1, 10), (2, 90), (1, 12)].map(value), None).await;
+    archive.store(0, 5, &[(1, 13), (2, 90), (2, 95)].map(value), None).await;
+    assert_eq!(archive.find(When::Time(50), Trust::Proven).await.unwrap(), 2);
+    archive.store(0, 8, &[(3, 40), (3, 99)].map(value), None).await;
+    let refusal = archive.find(When::Time(50), Trust::Proven).await;
+    assert!(matches!(refusal, Err(ArchiveError::AmbiguousTime(Slot(2)))), "{refusal:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_clock_that_was_ahead_does_not_make_an_archive_look_fresh() {
     let future = u64::MAX / 2;
@@ -217,9 +232,12 @@ async fn a_shard_whose_journal_ends_long_before_anothers_is_a_hole() {
         archive.segment(shard, 2, &[1000, 2000], None).await;
     }
     archive.segment(0, 4, &[3000], None).await;
-    assert_eq!(archive.read().await.shortfall, None);
-    archive.segment(0, 5, &[60_000], None).await;
-    let hole = Shortfall::Hole { shard: ShardId(1), newest: Slot(3), end: Slot(5) };
+    assert_eq!(archive.read().await.left_out(), None);
+    archive.segment(0, 5, &[12_000], None).await;
+    let timeline = archive.read().await;
+    assert_eq!((timeline.left_out(), timeline.shortfall), (Some(Duration::from_secs(10)), None));
+    archive.segment(0, 6, &[60_000], None).await;
+    let hole = Shortfall::Hole { shard: ShardId(1), newest: Slot(3), end: Slot(6) };
     assert_eq!(archive.read().await.shortfall, Some(hole));
 }
 
