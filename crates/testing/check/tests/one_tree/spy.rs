@@ -297,6 +297,14 @@ impl Costs for Spy {
         Namespace::account_of(here, split(command).1)
     }
 
+    fn account_in(
+        format: gridlog_machine::LogFormat,
+        here: PartitionId,
+        command: &[u8],
+    ) -> PartitionId {
+        Namespace::account_in(format, here, split(command).1)
+    }
+
     fn bytes_of_other_accounts(&self) -> Vec<(PartitionId, u64)> {
         self.1.bytes_of_other_accounts()
     }
