@@ -34,7 +34,9 @@ def scenario():
         commits = [dict(op="txn", ops=[CHECK, dict(op="set_attr", path=f"/v/w{n}")]) for n in range(WORKERS)]
         for request in [*commits, dict(op="set_attr", path="/v/log", size=1)]:
             threading.Thread(target=repeat, args=(cluster.client(), request), daemon=True).start()
-        wait_for(10, lambda: answers["ok"] > 500, "the workers get no answers")
+        # The workers take turns at the lock, so their rate is that of the disk, which all the cases share.
+        for goal in range(50, 501, 50):
+            wait_for(10, lambda goal=goal: answers["ok"] > goal, "the workers get no answers")
 
         def outcome(*steps):
             began = now()
