@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use gridlog_protocol::wire::packed::pack;
-use gridlog_protocol::wire::value::{Batch, Body, Stamp, Value};
-use gridlog_protocol::{ClusterId, LogFormat, LogId, ShardId, Slot};
+use gridlog_protocol::wire::value::{Batch, Body, ShardRecords, Stamp, Value};
+use gridlog_protocol::{ClusterId, LogFormat, LogId, NodeId, ShardId, Slot};
 use gridlog_storage::checkpoint::{Files, Journal, Owner, is_damage};
 use gridlog_storage::fs::PageFault;
 use gridlog_storage::{File, Fs, MemFs};
@@ -219,7 +219,7 @@ fn slots_whose_sync_failed_are_not_taken_for_damage_once_a_checkpoint_has_made_t
 {
     for (seed, manifest) in (0..50).zip([6, 8].into_iter().cycle()) {
         let (fs, mut journal) = with_a_lost_save(seed);
-        journal.keep_past(Slot(0), u64::MAX);
+        journal.keep_past([(Slot(0), u64::MAX)]);
         journal.advance_manifest_slot(Slot(manifest))(&mut |_| Ok(())).unwrap();
         journal.append(LOG, &slots(9..=10)).unwrap();
         journal.read_after(Slot(3), u64::MAX).unwrap();
@@ -348,7 +348,9 @@ fn padding_counts_as_disk_space_but_not_as_slots() {
 
 #[test]
 fn what_packing_has_saved_is_counted_again_after_a_restart() {
-    let batch = Batch { broadcast: vec![7; 4000].into(), ..Batch::default() };
+    let (shard, responder, commands) = (OWNER.shard, NodeId(0), vec![7; 4000].into());
+    let batch =
+        Batch { by_shard: vec![ShardRecords { shard, responder, commands }], ..Batch::default() };
     let body = Body::Batches(pack(vec![batch], LogFormat::V6));
     let (fs, value) = (MemFs::new(), Value { stamp: Stamp::default(), body });
     let owner_opens =

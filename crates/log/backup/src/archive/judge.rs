@@ -214,9 +214,10 @@ impl Timeline {
         let end_ms = later().map(|it| it.earliest_ms).chain(taken).max()?;
         let is_far =
             self.newest_segment().is_some_and(|it| end_ms > it.latest_ms + SHARDS_APART_MS);
+        let reaches = objects.reaches();
         let passes = |shard: ShardId| {
             let mut bases = objects.bases.iter().filter(|it| it.shard == shard);
-            bases.any(|it| it.slot <= newest.next() && objects.reach(it) > newest)
+            bases.any(|it| it.slot <= newest.next() && reaches[&it.folder] > newest)
         };
         let shard = owners.iter().copied().find(|&it| !passes(it)).or(owners.first().copied())?;
         (all_go_on || is_far).then_some(Shortfall::Hole { shard, newest, end })
@@ -269,8 +270,8 @@ impl Objects {
             let start = timed.filter(|it| range.contains(&it.first)).min_by_key(|it| it.first);
             let to = self.last_timed_in(&range).map(|it| it.latest_ms);
             // A time stands for the slots before it.
-            let from = start.map(|it| it.earliest_ms + 1).or(to);
-            let times_ms = from.zip(to).map(|(from, to)| (from.min(to), to));
+            let from = start.map(|it| it.earliest_ms + 1);
+            let times_ms = from.zip(to).filter(|(from, to)| from <= to);
             Window { first: *range.start(), last: *range.end(), times_ms }
         };
         self.windows().into_iter().map(window).collect()
