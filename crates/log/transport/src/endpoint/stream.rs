@@ -11,7 +11,7 @@ use super::mailboxes::Local;
 use super::outbox::Outbox;
 use super::socket::Socket;
 use crate::local::Verdict;
-use crate::tls::{Holder, Introduction, Peer, Signature, Tls};
+use crate::tls::{Holder, Introduction, Peer, RulesVersion, Signature, Tls};
 
 /// Enough that one write carries a good-sized batch.
 pub const LINK_TLS_BUFFER_BYTES: usize = 256 << 10;
@@ -27,6 +27,8 @@ pub struct Stream {
     /// Otherwise, those of a local socket go through this.
     pub local: Option<Local>,
     tls: Option<Box<rustls::Connection>>,
+    /// Those under which a caller's handshake began.
+    rules: RulesVersion,
     peer: Option<Box<Peer>>,
     /// What a local client has signed.
     signature: Option<Arc<OnceLock<Signature>>>,
@@ -44,6 +46,7 @@ impl Stream {
             socket,
             delegated: None,
             tls: None,
+            rules: RulesVersion::default(),
             peer: None,
             signature: None,
             has_verdict: false,
@@ -53,6 +56,7 @@ impl Stream {
 
     /// Starts TLS as the side that was called.
     pub fn accept_tls(&mut self, tls: &Tls, format: LogFormat) -> Result<(), rustls::Error> {
+        self.rules = tls.rules_version();
         let config = match self.socket.is_local() {
             true => {
                 tls.local_server_config(self.signature.insert(Arc::default()).clone(), format)?
@@ -132,7 +136,8 @@ impl Stream {
     /// The other side's certificate, once the handshake has ended.
     pub fn peer(&mut self) -> Option<&mut Peer> {
         if self.peer.is_none() {
-            self.peer = Peer::of(self.tls.as_ref()?).map(Box::new);
+            self.peer =
+                Peer::of(self.tls.as_ref()?).map(|it| Box::new(it.verified_under(self.rules)));
         }
         self.peer.as_deref_mut()
     }
