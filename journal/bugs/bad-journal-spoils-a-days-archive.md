@@ -12,4 +12,4 @@
 
 **Cost.** The journal in each base is read twice.
 
-**What remains.** A segment is read from one replica. A wrong command in one fails the restore's hash, so it gives no wrong state, but nothing notices it before then. Reading every page twice would double the archiver's traffic. A question that asks a replica for a digest would not, but needs a new log format.
+**What remains.** The same fault in a segment is [open](bad-journal-spoils-a-segment.md).

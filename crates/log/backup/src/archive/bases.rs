@@ -32,6 +32,7 @@ const PART_ROUNDS: u32 = 4;
 /// The last base that this process has taken.
 struct Taken {
     folder: String,
+    slot: Slot,
     bytes: u64,
     /// Where its journal came from.
     slots: Vec<CopiedSlots>,
@@ -48,7 +49,7 @@ impl<S: Source> Follower<'_, S> {
     pub async fn take_bases(&self) -> Result<Infallible, Error> {
         let (archiver, clock) = (self.archiver, self.archiver.source.reader());
         let hold = STATE_TRANSFER_HOLD.lifetime(archiver.task.config.settings().patience);
-        let (mut turn, mut disputes) = (0, 0);
+        let (mut turn, mut disputes, mut disputed_at) = (0, 0, None);
         loop {
             let Some(stored) = self.stored.get().filter(|_| self.can_take_base()) else {
                 clock.sleep(self.round / 4).await;
@@ -56,7 +57,9 @@ impl<S: Source> Follower<'_, S> {
             };
             let permit = archiver.copies.acquire().await;
             let began = clock.now();
-            let outcome = self.take_base(self.stored.get().unwrap_or(stored), turn).await;
+            // Only a restore can tell which of two disputed bases is right. A pruner keeps both if they are of one slot.
+            let from = disputed_at.take().or(self.stored.get()).unwrap_or(stored);
+            let outcome = self.take_base(from, turn).await;
             drop(permit);
             // A base postpones its replica's checkpoints, so at most half of the time goes to copying.
             let rest = clock.now() - began;
@@ -70,7 +73,7 @@ impl<S: Source> Follower<'_, S> {
                             disputes = 0;
                             return std::future::pending().await;
                         }
-                        disputes += 1;
+                        (disputes, disputed_at) = (disputes + 1, Some(taken.slot));
                     };
                     select(pin!(disputed), pin!(self.wait_for_need(&taken, rest, 2 * hold))).await;
                 }
@@ -149,7 +152,7 @@ impl<S: Source> Follower<'_, S> {
         }
         let bytes = manifest.size_bytes();
         (archiver.task.report)(Event::Base { shard, slot, bytes });
-        Ok(Taken { folder, bytes, slots, began, format, divergences, stored_bytes })
+        Ok(Taken { folder, slot, bytes, slots, began, format, divergences, stored_bytes })
     }
 
     /// Whether no later membership took effect by `slot`. A base must record the one that is in force.

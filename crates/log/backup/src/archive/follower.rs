@@ -17,7 +17,7 @@ use gridlog_protocol::{NodeId, ShardId, Slot};
 
 use super::archiver::{Archiver, Event};
 use super::pages::{PAGE_BYTES, Page, Pages};
-use super::segment::Segment;
+use super::segment::{Packed, Segment};
 use crate::repeater::Repeater;
 use crate::{Error, Source};
 
@@ -49,6 +49,9 @@ pub(super) struct Follower<'a, S> {
     diverged: RefCell<BTreeSet<NodeId>>,
     /// Whether the store may have a base from an earlier process, on which its segments lead on.
     pub may_have_base: Cell<bool>,
+    /// The hash in the last segment. It is repeated until there is a later one, so a reader that looks at the
+    /// journal's end finds it.
+    last_hash: Cell<Option<StateHash>>,
     uploads: Repeater,
     is_uploading: Cell<bool>,
     pub round: Duration,
@@ -80,6 +83,7 @@ impl<'a, S: Source> Follower<'a, S> {
             divergences,
             diverged,
             may_have_base: may_have_base.into(),
+            last_hash: Cell::default(),
             uploads,
             is_uploading: false.into(),
             round,
@@ -200,28 +204,42 @@ impl<'a, S: Source> Follower<'a, S> {
                 None => self.archiver.source.reader().sleep(self.round / LOOKS_PER_ROUND).await,
             }
         };
-        let start = self.find_last_stored(present).await?.unwrap_or(present);
+        let last = self.find_last_stored(present).await?;
+        if let Some(segment) = &last {
+            self.last_hash.set(self.hash_in(segment).await);
+        }
+        let start = last.map_or(present, |it| it.last);
         self.stored.set(Some(start));
         Ok(Pages::new(self, start).read().await)
     }
 
     /// Lists ever more of the shard's latest segments until it finds one. All of them may be millions.
-    async fn find_last_stored(&self, present: Slot) -> Result<Option<Slot>, Error> {
+    async fn find_last_stored(&self, present: Slot) -> Result<Option<Segment>, Error> {
         let (archiver, shard, mut span) = (self.archiver, self.shard, FIRST_SEARCH_SLOTS);
         let folder = archiver.task.place.child(&format!("{}/journal/{shard}", archiver.timeline));
         loop {
             let from = Slot(present.0.saturating_sub(span));
             let list = async || folder.objects_after(&Segment::name_before(from)).await;
             let listed = archiver.persist(&self.uploads, list).await?.into_iter();
-            let ends = listed.filter_map(|mut object| {
+            let segments = listed.filter_map(|mut object| {
                 object.name = format!("{shard}/{}", object.name);
-                Some(Segment::listed(&object)?.last)
+                Segment::listed(&object)
             });
-            match ends.max() {
+            match segments.max_by_key(|it| it.last) {
                 None if from > Slot(0) => span = span.saturating_mul(2),
                 last => return Ok(last),
             }
         }
+    }
+
+    /// A segment that cannot be read has none.
+    async fn hash_in(&self, segment: &Segment) -> Option<StateHash> {
+        let (archiver, part) = (self.archiver, segment.part_of(&self.archiver.timeline));
+        let _room =
+            archiver.memory.acquire_many(part.bytes.min(MOST_SEGMENT_BYTES as u64) as u32).await;
+        let get = async || archiver.task.place.get_part(&part).await;
+        let bytes = archiver.persist(&self.uploads, get).await.ok()?;
+        Packed::decode(&bytes, &archiver.timeline, self.shard).ok()?.state_hash
     }
 
     /// Stores a segment once a round, or sooner if it is full or memory is short.
@@ -265,7 +283,9 @@ impl<'a, S: Source> Follower<'a, S> {
         for membership in values.iter().filter_map(Value::membership) {
             archiver.store_epoch(membership).await?;
         }
-        let hash = self.agreed_hash_before(first.plus(values.len() as u64));
+        let agreed = self.agreed_hash_before(first.plus(values.len() as u64));
+        let hash = agreed.into_iter().chain(self.last_hash.get()).max_by_key(|it| it.slot);
+        self.last_hash.set(hash);
         let (segment, bytes) =
             Segment::pack((&archiver.timeline, self.shard), first, &values, hash);
         drop(values);

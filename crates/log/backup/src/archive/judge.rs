@@ -69,6 +69,8 @@ impl Timeline {
             let timeline = timeline.await?;
             let serves = match extent {
                 Extent::From(slot) if slot < Slot::MAX => timeline.objects.plan(slot).is_some(),
+                // An earlier base may be proven, and reach as far.
+                _ if matches!(timeline.shortfall, Some(Shortfall::Unproven { .. })) => false,
                 _ => timeline.newest_segment().is_some(),
             };
             if serves {

@@ -107,8 +107,16 @@ impl Objects {
 
     /// How far each base can be replayed, with the help of the shards that give it partitions.
     pub fn reaches(&self) -> Reaches<'_> {
+        self.reaches_without(None)
+    }
+
+    /// The same if one base were of no use.
+    pub fn reaches_without(&self, spoiled: Option<&Base>) -> Reaches<'_> {
         let unbroken = self.bases.iter().map(|it| (&it.folder, self.reach_after(it, Slot::MAX)));
         let mut reaches = Reaches::from_iter(unbroken);
+        if let Some(reach) = spoiled.and_then(|it| reaches.get_mut(&it.folder)) {
+            *reach = Slot::default();
+        }
         // In order, since a source may itself need an earlier handover.
         for Handover { slot, from, to, .. } in self.handovers(Epoch(0)) {
             if self.newest_base(from, slot.previous(), &reaches).is_none() {
@@ -122,14 +130,18 @@ impl Objects {
 
     /// The handovers that a replay of `base` to `slot` needs, in order, each with the base of its source.
     /// Those that the sources need are among them. `base` must reach `slot`.
-    pub fn crossings(&self, base: &Base, slot: Slot) -> BTreeMap<Handover, &Base> {
-        let (reaches, mut found) = (self.reaches(), BTreeMap::new());
-        let mut replays = vec![(base, slot)];
+    pub fn crossings(
+        &self,
+        base: &Base,
+        slot: Slot,
+        reaches: &Reaches,
+    ) -> BTreeMap<Handover, &Base> {
+        let (mut found, mut replays) = (BTreeMap::new(), vec![(base, slot)]);
         while let Some((base, slot)) = replays.pop() {
             let arrivals = self.handovers(base.epoch).take_while(|it| it.slot <= slot);
             for handover in arrivals.filter(|it| it.to == base.shard) {
                 let before = handover.slot.previous();
-                let source = self.newest_base(handover.from, before, &reaches);
+                let source = self.newest_base(handover.from, before, reaches);
                 let source = source.expect("the base reaches past this handover");
                 replays
                     .extend(found.insert(handover, source).is_none().then_some((source, before)));
@@ -162,7 +174,7 @@ impl Objects {
         let (reaches, mut needed) = (self.reaches(), Vec::new());
         for shard in BTreeSet::from_iter(self.bases.iter().map(|it| it.shard)) {
             if let Some(base) = self.newest_base(shard, cut, &reaches) {
-                needed.extend(self.crossings(base, cut).into_values().chain([base]));
+                needed.extend(self.crossings(base, cut, &reaches).into_values().chain([base]));
             }
         }
         let floor = |shard| {

@@ -10,7 +10,7 @@ use gridlog_protocol::{Epoch, ShardId, Slot};
 
 use super::crossing::Transfer;
 use super::judge::SEGMENTS_AT_ONCE;
-use super::plan::{Base, Handover};
+use super::plan::{Base, Handover, Reaches};
 use super::segment::Segment;
 use super::{ArchiveError, Timeline};
 use crate::manifest::ShardCopy;
@@ -155,7 +155,14 @@ impl Timeline {
             let first = self.first_hashes.get(&base.folder).copied();
             let first = first.filter(|first| after.is_none_or(|it| first.slot <= it.slot));
             let attempt = self.attempt(base, slot, [first, before, after]);
-            attempts.push(Attempt { transfers: self.transfers(base, slot).await?, ..attempt });
+            // The base of a move's source may be the one that is wrong, and may have one before it too.
+            let sources = objects.crossings(base, slot, &reaches).into_values();
+            let others = sources.map(|it| objects.reaches_without(Some(it)));
+            let others = others.filter(|it| it[&base.folder] >= slot).take(MOST_ATTEMPTS - 1);
+            for reaches in [reaches.clone()].into_iter().chain(others) {
+                let transfers = self.transfers(base, slot, &reaches).await?;
+                attempts.push(Attempt { transfers, ..attempt.clone() });
+            }
         }
         Ok(attempts)
     }
@@ -177,9 +184,16 @@ impl Timeline {
     }
 
     /// A source's replay ends before its handover. The destination's hashes after that check what it has given.
-    async fn transfers(&self, base: &Base, slot: Slot) -> Result<Vec<Transfer>, Error> {
+    async fn transfers(
+        &self,
+        base: &Base,
+        slot: Slot,
+        reaches: &Reaches<'_>,
+    ) -> Result<Vec<Transfer>, Error> {
         let mut transfers = Vec::new();
-        for (Handover { slot, epoch, from, to }, base) in self.objects.crossings(base, slot) {
+        for (Handover { slot, epoch, from, to }, base) in
+            self.objects.crossings(base, slot, reaches)
+        {
             let (slot, map) = (slot.previous(), &self.objects.epochs[&epoch].1.map);
             let epoch = Epoch(epoch.0 - 1);
             let had = self.objects.epochs[&epoch].1.map.held_by(from);
@@ -245,7 +259,7 @@ impl Timeline {
             && self.objects.epochs[&base.epoch].0 <= hash.slot
     }
 
-    /// Looks in some of `segments`, which include the first few and the last. No replay passes a damaged
+    /// Looks in some of `segments`, which include the first few and the last few. No replay passes a damaged
     /// segment, so the search ends at one.
     async fn search(
         &self,
@@ -253,7 +267,9 @@ impl Timeline {
         is_wanted: impl Fn(&StateHash) -> bool,
     ) -> Result<Option<StateHash>, Error> {
         let is_read = |index: usize| {
-            index < SEGMENTS_IN_A_ROW || index.is_power_of_two() || index + 1 == segments.len()
+            index < SEGMENTS_IN_A_ROW
+                || index.is_power_of_two()
+                || index + SEGMENTS_IN_A_ROW >= segments.len()
         };
         for (_, segment) in segments.iter().enumerate().filter(|it| is_read(it.0)) {
             match self.get(segment).await {

@@ -347,7 +347,10 @@ async fn first_kept(times: [u64; 5], stored: [u64; 5], keep_ms: u64) -> u64 {
         Archive::with_times(&Vec::from_iter((2..).zip(times.iter().map(|it| &it[..])))).await;
     restamp(&mut timeline, &stored);
     timeline.prune(Duration::from_millis(keep_ms)).await.unwrap();
-    slots(&Timeline::read(&timeline.place, NAME, Extent::Whole).await.unwrap())[0].0
+    let pruned = Timeline::read(&timeline.place, NAME, Extent::Whole).await.unwrap();
+    let (first, _) = slots(&pruned)[0];
+    assert_eq!(pruned.objects.segments.first().unwrap().first, Slot(first + 1), "segments stay");
+    first
 }
 
 #[tokio::test]

@@ -56,7 +56,7 @@ fn all_subsets() -> impl Iterator<Item = Objects> {
 /// The slots whose writes the partition has after a replay of `base`. Every slot writes to it.
 fn replay(objects: &Objects, base: &Base, owner_at: fn(u64) -> u16, slot: u64) -> Vec<u64> {
     let is_owned = |slot| owner_at(slot) == base.shard.0;
-    let crossings = objects.crossings(base, Slot(slot));
+    let crossings = objects.crossings(base, Slot(slot), &objects.reaches());
     let mut writes = Vec::from_iter((1..=base.slot.0).filter(|_| is_owned(base.slot.0)));
     let mut applied = base.slot.0;
     for next in objects.journal(base, Slot(slot)).flat_map(|it| it.first.0..=it.last.0) {

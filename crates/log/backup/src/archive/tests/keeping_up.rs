@@ -291,6 +291,17 @@ async fn a_restarted_archiver_goes_on_where_it_was_and_takes_a_base() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_last_agreed_hash_stays_at_the_journals_end_while_a_peer_is_away() {
+    let (model, place) = (Model { silent: vec![1], ..Model::new(1, 2) }, &Place::in_memory());
+    for _ in 0..2 {
+        model.archive(place, sleep(30 * SECOND)).await;
+        let timeline = model.listed(place).await;
+        let last = timeline.get(timeline.objects.segments.last().unwrap()).await.unwrap();
+        assert_eq!(last.state_hash, Some(super::AGREED));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_places_of_one_name_are_two_archives() {
     let (model, mut ids) = (Model::new(1, 1), Vec::new());
     for place in [Place::in_memory(), Place::in_memory()] {
@@ -310,6 +321,8 @@ async fn a_base_whose_journal_no_other_replica_confirms_is_followed_by_another()
         let names = place.names().await.unwrap();
         let bases = names.iter().filter(|it| it.contains("/bases/")).count();
         assert_eq!((model.count("Base"), bases), (taken, kept), "{:?}", model.events);
+        // These are the bases of the newest slot, none of which a pruner deletes.
+        assert_eq!(model.listed(place).await.objects.bases.len(), kept);
         assert_eq!(model.count("Disputed") > 0, taken > 1);
     }
 }
