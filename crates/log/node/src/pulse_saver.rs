@@ -12,13 +12,14 @@ pub struct PulseSaver(SyncSender<Seen>);
 
 impl PulseSaver {
     pub fn spawn(dir: &DataDir) -> io::Result<PulseSaver> {
-        let ((sender, queue), save) = (mpsc::sync_channel(1), dir.pulse_saver());
+        let (sender, queue) = mpsc::sync_channel(1);
+        let Ok(save) = dir.pulse_saver().inspect_err(warn) else { return Ok(PulseSaver(sender)) };
         thread::Builder::new().name("pulses".into()).spawn(move || {
             let mut has_failed = false;
             for seen in queue {
                 let outcome = save(&seen);
                 if let (Err(error), false) = (&outcome, has_failed) {
-                    tracing::warn!(%error, "could not save the peers' pulses");
+                    warn(error);
                 }
                 has_failed = outcome.is_err();
             }
@@ -32,4 +33,8 @@ impl PulseSaver {
             _ = self.0.try_send(seen);
         }
     }
+}
+
+fn warn(error: &io::Error) {
+    tracing::warn!(%error, "could not save the peers' pulses");
 }

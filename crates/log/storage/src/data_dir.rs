@@ -368,18 +368,16 @@ impl DataDir {
 
     /// Gives a function that saves pulses, and does not hold the folder's lock. It writes in place and
     /// without a sync, so that it costs the votes nothing. A power cut may leave old pulses, or none.
-    pub fn pulse_saver(&self) -> impl Fn(&Seen) -> io::Result<()> + use<> {
-        let path = self.fs.path().join(PULSES_FILE);
-        move |seen| {
-            let mut file =
-                fs::File::options().write(true).create(true).truncate(false).open(&path)?;
+    ///
+    /// The file is opened only here, so it does not come back in a folder that has been emptied.
+    pub fn pulse_saver(&self) -> io::Result<impl Fn(&Seen) -> io::Result<()> + use<>> {
+        let file = self.fs.open(PULSES_FILE).or_else(|_| self.fs.create(PULSES_FILE))?;
+        Ok(move |seen: &Seen| {
             let bytes = PULSES.encode(seen);
-            io::Write::write_all(&mut file, &bytes)?;
-            match file.metadata()?.len() > bytes.len() as u64 {
-                true => file.set_len(bytes.len() as u64),
-                false => Ok(()),
-            }
-        }
+            file.write_at(0, &bytes)?;
+            let size = bytes.len() as u64;
+            if file.size()? > size { file.truncate(size) } else { Ok(()) }
+        })
     }
 
     /// The whole of a small file, if it exists. A page that cannot be read counts as a garbled one.
