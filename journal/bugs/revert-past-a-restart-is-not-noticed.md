@@ -23,6 +23,7 @@ Which votes those are took a second look. The acceptor's own committed slot will
 It keeps the committed slot of the last proposal that it had as a voter, since a reverted leader commits none of its second values.
 
 This is as safe as a restart, which does the same to the votes above the disk's committed slot. The model has no such mark: any process that rejoins there, demoted or restarted, may replace or retract its vote.
+The simulator's oracle had let only a later process take a vote back, and so failed many seeds. It now also lets one that has lost its seat, until it has one again. It still demands that a voter holds all that it has helped to choose.
 
 **Test.** `a_reverted_acceptor_that_finds_its_seat_taken_checks_its_latest_votes`, and the planted bug `unseated-acceptor-keeps-its-votes`.
 

@@ -25,6 +25,8 @@ pub struct AcceptorAudit {
     uncounted: BTreeSet<(Slot, Ballot)>,
     /// The slots of the votes that this run found on its disk, and has neither sent nor replaced.
     untouched: BTreeSet<Slot>,
+    /// Whether this run holds a seat. It is `None` until it first has.
+    is_seated: Option<bool>,
     /// By this run.
     highest_vote_sent: Slot,
     /// Whether any run has started from an old disk.
@@ -56,6 +58,7 @@ impl AcceptorAudit {
             copies,
             uncounted,
             untouched: BTreeSet::new(),
+            is_seated: None,
             highest_vote_sent,
             voter_in: None,
             was_rolled_back: false,
@@ -143,7 +146,7 @@ impl AcceptorAudit {
     }
 
     /// A run may delete a vote, or put an earlier one in its place, only if an earlier run cast it,
-    /// and only before it acts as a voter.
+    /// and only before it acts as a voter. A run that has lost its seat may do so until it has one again.
     fn check_takes_nothing_back(&mut self, record: &Record) -> Verdict {
         let change = |record: &Record| match *record {
             Record::Vote(Vote { slot, ballot, .. }) => Some((slot, Some(ballot))),
@@ -154,7 +157,8 @@ impl AcceptorAudit {
         let mut pending = self.unsynced.iter().filter_map(|(_, it)| change(it));
         let synced = self.synced.votes.get(&slot).copied();
         let before = pending.rfind(|it| it.0 == slot).map_or(synced, |it| it.1);
-        let is_rejoining = self.untouched.remove(&slot) && self.voter_in.is_none();
+        let is_rejoining = self.untouched.remove(&slot) && self.voter_in.is_none()
+            || self.is_seated == Some(false);
         let node = self.node;
         require!(Durability, after >= before || is_rejoining, "node {node} took back slot {slot}");
         Ok(())
@@ -204,6 +208,9 @@ impl AcceptorAudit {
     /// Only a process that votes in a ballot can help to choose in it. So its copies
     /// count from then on, for it would acknowledge them without another write.
     pub fn on_voter_in(&mut self, ballot: Option<Ballot>, log: &mut Log) -> Verdict {
+        if ballot.is_some() || self.is_seated.is_some() {
+            self.is_seated = Some(ballot.is_some());
+        }
         // One that is still being synced counts too, even if a higher promise comes first.
         self.copies.retain(|&(_, voted), _| Some(voted) != ballot);
         let mut own = self.uncounted.extract_if(.., |&(_, voted)| Some(voted) == ballot);

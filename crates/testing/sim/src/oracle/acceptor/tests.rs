@@ -72,3 +72,19 @@ fn such_a_copy_counts_once_the_acceptor_is_a_voter_in_its_ballot() {
         assert_eq!(log.end(), SLOT, "{saving:?}");
     }
 }
+
+#[test]
+fn a_run_may_take_back_its_own_vote_only_while_it_has_lost_its_seat() {
+    let seat = Some(Ballot::default());
+    for (seats, may) in [
+        (&[None][..], false),
+        (&[seat], false),
+        (&[seat, None], true),
+        (&[seat, None, seat], false),
+    ] {
+        let (mut audit, mut log) = after_second_vote(None, Saving::Sync);
+        seats.iter().for_each(|&it| audit.on_voter_in(it, &mut log).unwrap());
+        let verdict = audit.on_write(Ticket::default(), &[Record::Retract(SLOT)], &mut log);
+        assert_eq!(verdict.is_ok(), may, "{seats:?}");
+    }
+}
