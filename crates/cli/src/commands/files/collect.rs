@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use gridlog_client::{Cluster, Namespace};
 use gridlog_metadata::api::{Collection, DeadRow, Op, Receipt, partition_of};
+use gridlog_protocol::LogFormat;
 
 use super::Target;
 use crate::commands::remains;
@@ -77,8 +78,8 @@ pub async fn turn_on(
     path: &str,
     (overwrites, floor_s): (Option<bool>, Option<u32>),
 ) -> anyhow::Result<()> {
-    let set = |overwrites| Op::CollectSet { path, collection: Some(asked(overwrites, floor_s)) };
-    let explain = |error| errors::about(error, set(false), cluster);
+    let set = |collection| Op::CollectSet { path, collection: Some(collection) };
+    let explain = |error| errors::about(error, set(asked(false, floor_s)), cluster);
     let present = async || {
         let home = DeadRow { queue: partition_of(path), position: 0, id: 0 };
         remains::page(files, path, home, 0).await.map(|it| it.collection).map_err(explain)
@@ -90,7 +91,14 @@ pub async fn turn_on(
         !(has_floor && had_overwrites && overwrites == Some(false) && floor_s.is_none()),
         "{name} has a floor, which also keeps former data for a rollback; to stop that, give --floor too"
     );
-    files.execute(set(overwrites.unwrap_or(had_overwrites))).await.map_err(explain)?;
+    let collection = match overwrites {
+        None if files.client().format() >= Some(LogFormat::V7) => {
+            Collection::KeepingOverwrites { floor_s }
+        }
+        // Format 6 can only be sent back what was read, which another operator may just have changed.
+        _ => asked(overwrites.unwrap_or(had_overwrites), floor_s),
+    };
+    files.execute(set(collection)).await.map_err(explain)?;
 
     let done = |error: anyhow::Error| error.context("it was done, but its result cannot be shown");
     let Some(new) = present().await.map_err(done)? else { return Ok(()) };

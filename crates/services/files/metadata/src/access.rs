@@ -67,7 +67,14 @@ pub fn change_of_limits(request: &[u8]) -> Option<String> {
         Op::Remove { path, .. } => format!("delete {path}"),
         Op::RemoveAll { path, .. } => format!("delete {path} and all in it"),
         Op::TrashSet { path, keep_s } => format!("keep the trash of {path} for {keep_s} s"),
-        Op::CollectSet { path, collection: Some(Collection::WithFloor { floor_s, .. }) } => {
+        Op::CollectSet {
+            path,
+            collection:
+                Some(
+                    Collection::WithFloor { floor_s, .. }
+                    | Collection::KeepingOverwrites { floor_s: Some(floor_s) },
+                ),
+        } => {
             format!("collect the dead files of {path} after {floor_s} s")
         }
         Op::CollectSet { path, collection: Some(_) } => format!("collect the dead files of {path}"),

@@ -3,8 +3,8 @@ use crate::wire::feed::Scope;
 use crate::wire::frontend::MAX_COMMAND_BYTES;
 use crate::wire::value::{ReplyTo, ShardRecords};
 use crate::{
-    ClientId, ConnId, Epoch, NodeId, Participant, Participants, PartitionId, Placement, Position,
-    Principal, Seq, Tag, testing,
+    ClientId, ConnId, Epoch, LogFormat, NodeId, Participant, Participants, PartitionId, Placement,
+    Position, Principal, Seq, Tag, testing,
 };
 
 const EPOCH: Epoch = Epoch(7);
@@ -83,12 +83,15 @@ fn a_batchers_own_batch_comes_out_the_same() {
 fn the_largest_transaction_that_a_batcher_admits_passes_behind_a_full_batch() {
     let (membership, all) = (membership(512), 0..1024);
     let (large, bytes) = (vec![1; MAX_COMMAND_BYTES - 1], vec![2; MAX_COPIES_BYTES / 512]);
-    let honest = batch(|it| {
-        (0..2).for_each(|_| it.push_command(ShardId(0), PartitionId(0), command(1, &large)));
-        let record = transaction(all.clone(), &bytes);
-        it.push_addressed(&partitions(all), &record, &membership.placement, EPOCH);
-    });
-    assert!(rebuild(&honest, &membership) == Some(honest));
+    for format in [LogFormat::V6, LogFormat::V7] {
+        let honest = batch(|it| {
+            it.follow(format);
+            (0..2).for_each(|_| it.push_command(ShardId(0), PartitionId(0), command(1, &large)));
+            let record = transaction(all.clone(), &bytes);
+            it.push_addressed(&partitions(all.clone()), &record, &membership.placement, EPOCH);
+        });
+        assert!(rebuild(&honest, &Membership { format, ..membership.clone() }) == Some(honest));
+    }
 }
 
 #[test]
@@ -188,12 +191,15 @@ fn a_transaction_goes_to_exactly_its_participants() {
 fn a_small_batch_cannot_grow_beyond_what_a_link_carries() {
     let (bytes, membership) = (vec![0; MAX_COMMAND_BYTES], membership(64));
     let wide = addressed([0], &transaction(0..64, &bytes), EPOCH);
-    assert!(rebuild(&wide, &membership).is_none());
-    let (record, placement) = (transaction(0..32, &bytes), &membership.placement);
+    let older = Membership { format: LogFormat::V6, ..membership.clone() };
+    assert!(rebuild(&wide, &older).is_none());
+    assert!(rebuild(&wide, &membership).unwrap().size_bytes() < 2 * MAX_COMMAND_BYTES);
+    // The copies of each are just few enough to be made.
+    let (record, placement) = (transaction(0..31, &bytes), &membership.placement);
     let two = batch(|it| {
         (0..2).for_each(|_| it.push_addressed(&[PartitionId(0)], &record, placement, EPOCH))
     });
-    assert!(rebuild(&two, &membership).is_none());
+    assert!(rebuild(&two, &older).is_none() && rebuild(&two, &membership).is_none());
 }
 
 #[test]
@@ -249,7 +255,7 @@ fn a_transaction_whose_body_is_broadcast_passes_from_format_7_on() {
         it.push_addressed(&partitions(all), &record, &membership.placement, EPOCH);
         it.push_broadcast(&Broadcast::Watch(Scope::All));
     });
-    let older = Membership { format: crate::LogFormat::V6, ..membership.clone() };
+    let older = Membership { format: LogFormat::V6, ..membership.clone() };
     let without_bodies = Batch { broadcast: Default::default(), ..honest.clone() };
     assert!(rebuild(&honest, &older).is_none() && rebuild(&without_bodies, &membership).is_none());
     assert!(rebuild(&honest, &membership) == Some(honest));

@@ -19,6 +19,9 @@ pub enum Collection {
     /// Either of those, and no collector hears of a death for `floor_s` of log time. Until then it can be
     /// [undone](Op::Revive). Setting one of the others keeps the volume's floor, and under a floor its overwrites.
     WithFloor { has_overwrites: bool, floor_s: u32 },
+    /// Asks to keep the volume's overwrites as they are, and its floor unless one is given. It is never
+    /// stored. Since format 7.
+    KeepingOverwrites { floor_s: Option<u32> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -95,6 +98,12 @@ impl Collection {
 
     /// What a volume collects once it is given this in place of `old`. A floor of 0 is stored as none.
     pub(crate) fn replacing(self, old: Option<Collection>, format: LogFormat) -> Collection {
+        if let Collection::KeepingOverwrites { floor_s } = self {
+            let old = old.unwrap_or(Collection::Files);
+            let (has_overwrites, floor_s) =
+                (old.has_overwrites(), floor_s.unwrap_or(old.floor_s()));
+            return Collection::WithFloor { has_overwrites, floor_s }.replacing(None, format);
+        }
         let giver = if let Collection::WithFloor { .. } = self { Some(self) } else { old };
         let giver = giver.filter(|it| it.floor_s() > 0);
         let has_overwrites = self.has_overwrites()

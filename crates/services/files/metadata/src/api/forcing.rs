@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use gridlog_machine::codec;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_NUMBER, MAX_PATH_BYTES, Op, Options, Rider};
+use super::{Collection, MAX_NUMBER, MAX_PATH_BYTES, Op, Options, Rider};
 
 /// The leases below its path that a recursive delete may end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -122,7 +122,11 @@ impl<'a> Op<'a> {
     /// Whether a log of format 6 refuses it as invalid.
     #[inline]
     pub fn needs_format_7(&self) -> bool {
-        matches!(self, Op::RemoveLeased { leases: EndedLeases::Expecting { .. }, .. })
+        matches!(
+            self,
+            Op::RemoveLeased { leases: EndedLeases::Expecting { .. }, .. }
+                | Op::CollectSet { collection: Some(Collection::KeepingOverwrites { .. }), .. }
+        )
     }
 
     /// Whether a log of format 4 refuses it as invalid. Its [general](Self::general) form has its effect there.

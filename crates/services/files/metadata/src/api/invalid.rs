@@ -122,7 +122,7 @@ impl Op<'_> {
             _ if self.needs_format_6() => {
                 "an uneven restore has left this volume in dispute; copy it to another"
             }
-            _ if self.needs_format_7() => {
+            Op::RemoveAll { .. } if self.needs_format_7() => {
                 "a delete can expect leases only after `gridlog upgrade finish`"
             }
             Op::Move { to, .. } | Op::Undelete { to, .. } if to.rfind('/') == Some(0) => {

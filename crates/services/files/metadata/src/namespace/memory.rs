@@ -21,8 +21,8 @@ pub fn account_of(here: PartitionId, command: &[u8]) -> PartitionId {
     match decode_command(command) {
         // These did not decode in format 4, and add nothing but to a trash, which is at its home.
         Ok((op, _)) if op.needs_format_5() => here,
-        // These did not decode in format 5.
-        Ok((op, _)) if op.needs_format_6() => here,
+        // These did not decode in format 5, or in format 6.
+        Ok((op, _)) if op.needs_format_6() || op.needs_format_7() => here,
         Ok((op, _)) if here != ROOT_PARTITION => {
             partition_of(op.destination().unwrap_or(op.path()))
         }

@@ -6,7 +6,7 @@
 //! **Invariant: a row that has been due stays due.** A collector may hold its page. So when the floor changes, the
 //! queue's own record notes in `ctime_ms` the log time before which all was due. No later row counts as older than that.
 //!
-//! **Invariant: only a [`Collection::WithFloor`] changes the floor.** While collection is off, the home partition
+//! **Invariant: only a `collect_set` that names a floor changes it.** While collection is off, the home partition
 //! keeps it in an empty hidden directory, which goes with the volume.
 
 use std::ops::ControlFlow::{Break, Continue};

@@ -37,6 +37,24 @@ fn a_plain_set_keeps_the_overwrites_under_a_floor() {
 }
 
 #[test]
+fn a_floor_can_be_changed_without_naming_the_overwrites() {
+    let keeping = |floor_s| set(Collection::KeepingOverwrites { floor_s });
+    let minute = |has_overwrites| Collection::WithFloor { has_overwrites, floor_s: 60 };
+    for (ops, expected) in [
+        (&[keeping(Some(60))][..], minute(true)),
+        (&[OFF, keeping(Some(60))], minute(true)),
+        (&[OFF, keeping(None)], HOUR),
+        (&[keeping(Some(0)), keeping(None)], Collection::FilesAndOverwrites),
+        (&[keeping(Some(0)), OFF, keeping(Some(60))], minute(false)),
+    ] {
+        assert_eq!(after(LogFormat::V7, ops), Some(expected), "{ops:?}");
+    }
+    let mut older = spread(&[]);
+    older.at.format = LogFormat::V6;
+    assert_eq!(older.run(keeping(None)), Err(Error::Invalid));
+}
+
+#[test]
 fn the_floor_outlasts_turning_collection_off() {
     let none = Collection::WithFloor { has_overwrites: false, floor_s: 0 };
     for off in [OFF, FORCED_OFF] {
