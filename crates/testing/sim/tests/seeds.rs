@@ -118,9 +118,17 @@ fn any_slot_of_an_archive_restores_to_the_state_that_the_cluster_had() {
     assert!(campaign.failed.is_empty(), "{campaign}");
     for what in [
         "archive_gaps",
+        "archive_lag_reported",
+        "archive_lags_checked",
+        "archive_losses_noticed",
         "archive_objects_pruned",
+        "archive_slow_pages",
         "archive_store_failures",
+        "archive_times_found",
+        "archive_times_refused",
+        "archive_writes_lost",
         "archivers_killed",
+        "archives_restored_across_a_move",
         "archives_restored_in_a_move",
         "archives_with_gaps",
         "pruners_killed",
@@ -132,7 +140,7 @@ fn any_slot_of_an_archive_restores_to_the_state_that_the_cluster_had() {
 #[test]
 fn an_upgrade_in_the_middle_of_a_storm_keeps_every_promise() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
-    let campaign = run_seeds(simulate_upgrade, 0..200, threads, |_| {});
+    let campaign = run_seeds(simulate_upgrade, 0..300, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
     assert!(campaign.reach["upgrades_of_a_begun_log"].seeds > 100, "{campaign}");
 }
@@ -212,6 +220,14 @@ fn a_running_machine_that_is_reverted_breaks_no_promise_if_its_peers_can_tell() 
 fn a_machine_that_is_reverted_to_before_its_restart_finds_out_too() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let campaign = run_seeds(gridlog_sim::simulate_revert_past_a_restart, 0..40, threads, |_| {});
+    assert!(campaign.failed.is_empty(), "{campaign}");
+    assert!(campaign.reach["reverts_found_out"].seeds > 10, "{campaign}");
+}
+
+#[test]
+fn peers_that_have_restarted_still_tell_a_machine_of_its_revert() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let campaign = run_seeds(gridlog_sim::simulate_revert_beside_restarts, 0..40, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
     assert!(campaign.reach["reverts_found_out"].seeds > 10, "{campaign}");
 }
