@@ -1,6 +1,6 @@
 # partial-import-cannot-be-repeated
 
-It concerns only an upgrade from format 3, which is that of the development build `766c1b1c`.
+**Open.** It concerns only an upgrade from format 3, which is that of the development build `766c1b1c`.
 
 **Found by** the work on [that upgrade](../one-format-number.md), which stated it as a limit. A review of the documents counted it as a bug, since a repeat must get the first answer.
 
@@ -10,7 +10,4 @@ Nothing runs twice, and an import under a new number makes the rest.
 **Cause.** In format 3 the client sent such an import in steps, and only the first had the caller's number. The home partition stored that reply as [unfinished](import-runs-twice.md).
 The client [no longer takes steps](widest-import-goes-in-steps.md), so nothing carries out the others.
 
-**Closed by an upgrade step,** since no release ever wrote format 3: let numbered imports end before stopping such a cluster. Carrying out the rest cannot be made safe. The stored reply has only the first step,
-so a repeat could bring back an entry that a later step made and somebody has deleted. `session_expired` is true, since it leaves the outcome in doubt.
-
-**Test.** The fault case of this name demanded both entries or neither, and was expected to fail. It now demands exactly what the manual says: that error, no change, and the rest under a new number.
+**Test.** The fault case of this name is expected to fail.

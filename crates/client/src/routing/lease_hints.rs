@@ -25,16 +25,18 @@ impl Sought {
 
 #[derive(Clone, Debug)]
 pub enum LeaseHint {
-    /// The file has been at this path.
+    /// A write ran out of time after it had found the file here. The next uses this once, since the path's shard may die.
     Found(String),
     /// A search had these volumes left.
     Unsearched(Vec<String>),
+    /// A search of all volumes had come as far as this one.
+    Listed(String),
 }
 
 impl LeaseHint {
     fn size_bytes(&self) -> usize {
         match self {
-            LeaseHint::Found(path) => OVERHEAD_BYTES + path.len(),
+            LeaseHint::Found(text) | LeaseHint::Listed(text) => OVERHEAD_BYTES + text.len(),
             LeaseHint::Unsearched(all) => all.iter().map(|it| OVERHEAD_BYTES + it.len()).sum(),
         }
     }

@@ -1,8 +1,7 @@
 """A cluster of format 3 is stopped between two steps of a numbered import into a split volume, and is upgraded.
 
-The import waits there because the shard of its second entry is down. As docs/upgrading.md says, a repeat under the same
-session and number must then fail as `session_expired` and change nothing, and a new number must import the rest. With
-CONTROL=1 the import ends before the upgrade, as that page asks, and the repeat must get its answer.
+The import waits there because the shard of its second entry is down. After the upgrade, a repeat under the same
+session and number must leave both entries or neither. With CONTROL=1 that shard is up, so the import ends in time.
 """
 
 import grpc
@@ -45,20 +44,12 @@ def scenario() -> tuple[bool, str]:
         cluster.program = PROGRAM
         cluster.start(*cluster.members)
         wait_for(60, lambda: cluster.is_whole() and cluster.status().get("format") == 6, "the upgrade did not end")
-        gateway, ask = stub(cluster.gateway()[0])[0], cluster.client(timeout=60)
-
-        def send():
-            try:
-                answer = gateway.Import(request, timeout=60).created
-            except grpc.RpcError as error:
-                answer = dict(error.trailing_metadata()).get("gridlog-error")
-            return answer, [it["name"] for it in ask.must("list", path="/acme")["entries"]]
-
-        repeat = send()
-        request.identity.seq = 2
-        found = [repeat, send()]
-        expected = [(2, NAMES), (0, NAMES)] if CONTROL else [("session_expired", ["a"]), (1, NAMES)]
-        return found != expected, f"the repeat and a new number gave, with the volume's names, {found}"
+        try:
+            repeat = f"created={stub(cluster.gateway()[0])[0].Import(request, timeout=60).created}"
+        except grpc.RpcError as error:
+            repeat = dict(error.trailing_metadata()).get("gridlog-error")
+        found = [it["name"] for it in cluster.client(timeout=60).must("list", path="/acme")["entries"]]
+        return found not in ([], NAMES), f"the repeat gave {repeat}, and of {NAMES} the volume has {found}"
 
 
 main(scenario)

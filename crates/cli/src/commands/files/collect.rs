@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use gridlog_client::{Cluster, Namespace};
-use gridlog_metadata::api::{Collection, DeadRow, Op, Receipt, partition_of};
-use gridlog_protocol::LogFormat;
+use gridlog_client::{Cluster, Error, Namespace};
+use gridlog_metadata::api::{self, Collection, DeadRow, Op, Receipt, partition_of};
 
 use super::Target;
 use crate::commands::remains;
@@ -91,14 +90,14 @@ pub async fn turn_on(
         !(has_floor && had_overwrites && overwrites == Some(false) && floor_s.is_none()),
         "{name} has a floor, which also keeps former data for a rollback; to stop that, give --floor too"
     );
-    let collection = match overwrites {
-        None if files.client().format() >= Some(LogFormat::V7) => {
-            Collection::KeepingOverwrites { floor_s }
-        }
+    let collection =
+        overwrites.map_or(Collection::KeepingOverwrites { floor_s }, |it| asked(it, floor_s));
+    let mut outcome = files.execute(set(collection)).await;
+    if overwrites.is_none() && matches!(outcome, Err(Error::Rejected(api::Error::Invalid))) {
         // Format 6 can only be sent back what was read, which another operator may just have changed.
-        _ => asked(overwrites.unwrap_or(had_overwrites), floor_s),
-    };
-    files.execute(set(collection)).await.map_err(explain)?;
+        outcome = files.execute(set(asked(had_overwrites, floor_s))).await;
+    }
+    outcome.map_err(explain)?;
 
     let done = |error: anyhow::Error| error.context("it was done, but its result cannot be shown");
     let Some(new) = present().await.map_err(done)? else { return Ok(()) };

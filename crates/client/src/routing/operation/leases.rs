@@ -3,7 +3,7 @@
 //! It asks the volume's holders for the file, as of one position, so that no rename or transfer can
 //! hide it. The home partition's part says who the holders were there, and to which volumes leases have
 //! left. Those are searched in the same way. The write is then sent to the new path. If a home has forgotten
-//! some of its departures, every volume is searched last. The cache keeps [hints](LeaseHint) for the next write.
+//! some of its departures, or may not name them, all the caller's volumes are searched last. The cache keeps [hints](LeaseHint) for the next write.
 //!
 //! Only `lease_lost` needs every answer. So a search that meets a dead shard gives way to the others.
 
@@ -38,6 +38,8 @@ pub(super) struct LeaseSearch {
     /// What the caller asked for, and the volume of its path.
     origin: Option<(Sought, String)>,
     breadth: Breadth,
+    /// How far it has come in the list of all volumes, if it goes by that.
+    listed_through: Option<String>,
 }
 
 /// Which volumes a search must visit before it may give up.
@@ -49,6 +51,8 @@ enum Breadth {
     /// All, once those have been.
     AllLater,
     All,
+    /// The rest of the list that an earlier write began. That cannot prove a loss, so a new search follows.
+    Resumed,
 }
 
 impl Operation {
@@ -66,7 +70,7 @@ impl Operation {
     pub(super) fn on_moved(&mut self, cache: &RouteCache) {
         let op = op_of(&self.command);
         let (volume, search) = (volume_of(op.path()).to_owned(), &mut self.lease_search);
-        (search.arrivals, search.breadth) = Default::default();
+        (search.arrivals, search.breadth, search.listed_through) = Default::default();
         if let Some((_, first)) = &search.origin {
             let first = Some(first.clone()).filter(|it| *it != volume);
             return [volume].into_iter().chain(first).for_each(|it| self.search(it));
@@ -77,7 +81,12 @@ impl Operation {
         let is_granted = |volume: &str| granted.as_ref().is_none_or(|it| it.contains(volume));
         match cache.lease_hints().get(sought) {
             Some(LeaseHint::Found(path)) if is_granted(volume_of(&path)) => {
+                self.leave_hint(cache, None);
                 return self.aim_at(Some(&path));
+            }
+            Some(LeaseHint::Listed(after)) if granted.is_none() => {
+                self.lease_search.breadth = Breadth::Resumed;
+                return self.list_volumes(after);
             }
             Some(LeaseHint::Unsearched(volumes)) => {
                 let others = volumes.into_iter().filter(|it| is_granted(it) && *it != volume);
@@ -146,6 +155,10 @@ impl Operation {
             self.lease_search.breadth = Breadth::AllLater;
         }
         elsewhere.retain(|it| *it != forgotten);
+        let LeaseSearch { listed_through, arrivals, .. } = &mut self.lease_search;
+        if let Some(last) = listed_through.as_mut().filter(|_| !arrivals.contains_key(&volume)) {
+            last.clone_from(&volume);
+        }
         if needed.iter().any(|holder| !asked.contains(holder)) {
             self.tasks.push_front(Task::FindLease { volume, asked: needed, is_tentative: true });
         }
@@ -162,8 +175,13 @@ impl Operation {
     pub(super) fn on_volumes(&mut self, cache: &RouteCache, volumes: Vec<String>, has_more: bool) {
         let after = volumes.last().cloned().filter(|_| has_more);
         self.search_the_rest(volumes);
-        self.tasks.extend(after.map(|after| Task::ListVolumes { after: Some(after) }));
+        self.tasks.extend(after.map(|after| Task::ListVolumes { after }));
         self.go_on_searching(cache);
+    }
+
+    fn list_volumes(&mut self, after: String) {
+        self.lease_search.listed_through = Some(after.clone());
+        self.tasks.push_back(Task::ListVolumes { after });
     }
 
     fn search_the_rest(&mut self, mut volumes: Vec<String>) {
@@ -176,12 +194,16 @@ impl Operation {
             self.lease_search.breadth = Breadth::All;
             match self.lease_search.granted.clone() {
                 Some(granted) => self.search_the_rest(granted.iter().cloned().collect()),
-                None => self.tasks.push_back(Task::ListVolumes { after: None }),
+                None => self.list_volumes(String::new()),
             }
         }
         if self.tasks.is_empty() {
             self.leave_hint(cache, None);
-            return self.aim_at(None);
+            let is_resumed = self.lease_search.breadth == Breadth::Resumed;
+            return if is_resumed { self.on_moved(cache) } else { self.aim_at(None) };
+        }
+        if let Some(last) = self.lease_search.listed_through.clone() {
+            return self.leave_hint(cache, Some(LeaseHint::Listed(last)));
         }
         let left = self.tasks.iter().filter_map(|task| match task {
             Task::FindLease { volume, .. } => Some(volume.clone()),
@@ -191,7 +213,7 @@ impl Operation {
         self.leave_hint(cache, (!left.is_empty()).then_some(LeaseHint::Unsearched(left)));
     }
 
-    fn leave_hint(&self, cache: &RouteCache, hint: Option<LeaseHint>) {
+    pub(super) fn leave_hint(&self, cache: &RouteCache, hint: Option<LeaseHint>) {
         if let Some((sought, _)) = self.lease_search.origin {
             cache.lease_hints().set(sought, hint);
         }

@@ -349,6 +349,7 @@ impl Operation {
             return self.on_page_parts(cache, &result);
         }
         if is_outcome(&result) && !self.is_import() {
+            self.leave_hint(cache, None);
             return self.finish(Ok(result));
         }
         match decode_reply(&result) {

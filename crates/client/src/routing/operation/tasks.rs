@@ -56,7 +56,7 @@ pub enum Task {
     },
     /// Asks for a page of the volumes, in each of which a lease is then sought.
     ListVolumes {
-        after: Option<String>,
+        after: String,
     },
     /// Finds, in the routes that were just fetched, the directories that must be split.
     PlanSplits,
@@ -201,7 +201,7 @@ impl Operation {
                 (Op::Routes { path, after: after.as_deref(), extra_bytes }, None)
             }
             Task::ListVolumes { after } => {
-                (Op::List { path: "/", after: after.as_deref(), limit: None }, None)
+                (Op::List { path: "/", after: Some(after.as_str()), limit: None }, None)
             }
             Task::FindLease { volume, asked, .. } => {
                 return self.ask_for_lease(&format!("/{volume}"), asked.clone());

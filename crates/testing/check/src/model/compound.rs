@@ -117,10 +117,13 @@ impl Namespace {
             return Err(Error::NotFound);
         };
         refuse_if(is_below(from, to) || is_below(to, from), Error::Invalid)?;
-        refuse_if(is_volume(from) || is_volume(to), Error::CrossVolume)?;
+        let is_judged = from != to || !self.is_format_4;
+        refuse_if(is_judged && (is_volume(from) || is_volume(to)), Error::CrossVolume)?;
         check_identity(Some(one), guards[0]).and(check_identity(Some(other), guards[1]))?;
-        if from != to {
+        if is_judged {
             one.check_token(guards[0].token, at).and(other.check_token(guards[1].token, at))?;
+        }
+        if from != to {
             let (one, other) = (self.detach(from), self.detach(to));
             self.attach(to, one);
             self.attach(from, other);

@@ -25,8 +25,9 @@ const MOST_ENTRIES_EXAMINED: u64 = 256;
 pub struct Departures(Vec<(u64, Departure)>);
 
 impl Departure {
-    /// Stands for the departures that the home of `volume` no longer remembers. No lease departs to its own
-    /// volume, or at this position. A client of release 0.4 only searches the volume once more.
+    /// Stands for the departures that the home of `volume` no longer remembers, or may not name to the asker.
+    /// No lease departs to its own volume, or at this position.
+    /// A client of release 0.4 only searches the volume once more.
     pub fn forgotten(volume: &str) -> Departure {
         Departure { volume: volume.into(), at: Position(0) }
     }
@@ -75,16 +76,14 @@ impl Namespace {
     pub(super) fn find_lease(&self, volume: Path, lease: HeldLease, among: Option<&str>) -> Answer {
         let name = volume_of(volume.as_str());
         let (source, all) = (xxh3_64(name.as_bytes()), &self.departures.checked().0);
-        let is_wanted = |(other, it): &&(u64, Departure)| {
-            let is_among = |names: &str| names.split('/').any(|name| name == it.volume);
-            *other == source && it.at.0 > lease.token && among.is_none_or(is_among)
-        };
+        let later = all.iter().filter(|(other, it)| *other == source && it.at.0 > lease.token);
+        let (mut departures, withheld): (Vec<_>, Vec<_>) =
+            later.map(|(_, it)| it.clone()).partition(|it| {
+                among.is_none_or(|names| names.split('/').any(|name| name == it.volume))
+            });
         let split = self.layout.find(volume).filter(|split| split.row.ledger.is_some());
-        let mut departures = Vec::from_iter(all.iter().filter(is_wanted).map(|(_, it)| it.clone()));
-        if all.len() == REMEMBERED
-            && all[0].1.at.0 > lease.token
-            && partition_of(name) == self.partition
-        {
+        let is_overrun = all.len() == REMEMBERED && all[0].1.at.0 > lease.token;
+        if (is_overrun || !withheld.is_empty()) && partition_of(name) == self.partition {
             departures.push(Departure::forgotten(name));
         }
         Answer::Located {

@@ -387,15 +387,17 @@ impl<'a> Case<'a> {
         }
         let ends = || records.iter().zip(guards);
         ends().try_for_each(|(record, guard)| check_is_expected(Some(record), guard))?;
+        if from != to || !format_6::governs(self.at) {
+            ends().try_for_each(|(record, guard)| {
+                check_token(record.live_grant(self.at.log_ms), guard.token)
+            })?;
+        }
         if from == to {
             return Ok((
                 StepEffect::Plain(Effect::None),
                 Answer::Changed { version: records[0].version },
             ));
         }
-        ends().try_for_each(|(record, guard)| {
-            check_token(record.live_grant(self.at.log_ms), guard.token)
-        })?;
         let ((there, answer), (back, _)) =
             (self.judge_move(0, growth)?, self.judge_move(1, growth)?);
         Ok((StepEffect::Exchange([there, back].map(|it| it.expect("its ends differ"))), answer))
