@@ -268,7 +268,8 @@ class Gateway:
     def _run_check(self, deadline: float) -> Link:
         link = self._link()
         if self._trust:
-            self._trust.examine_gateway(deadline)
+            with READERS.outside_grpc():
+                self._trust.examine_gateway(deadline)
             if link.roots != self._trust.roots:
                 link = self._dial()
         self._let_fork_close(link)

@@ -42,20 +42,35 @@ class Readers:
     @contextlib.contextmanager
     def calling(self) -> Iterator[None]:
         """Surrounds any other use of gRPC. A fork waits for it, or cuts it short."""
-        if (me := threading.get_ident()) in self._callers:
+        if threading.get_ident() in self._callers:
             yield
             return
         try:
-            with self._changed:
-                while self._forks:
-                    self._changed.wait()
-                self._callers[me] = None
+            self._enter()
             yield
         finally:
-            with self._changed:
-                self._callers.pop(me, None)
-                if self._forks:
-                    self._changed.notify_all()
+            self._leave()
+
+    @contextlib.contextmanager
+    def outside_grpc(self) -> Iterator[None]:
+        """Surrounds a slow step of a thread that is `calling`, for which a fork need not wait."""
+        self._leave()
+        try:
+            yield
+        finally:
+            self._enter()
+
+    def _enter(self) -> None:
+        with self._changed:
+            while self._forks:
+                self._changed.wait()
+            self._callers[threading.get_ident()] = None
+
+    def _leave(self) -> None:
+        with self._changed:
+            self._callers.pop(threading.get_ident(), None)
+            if self._forks:
+                self._changed.notify_all()
 
     def interrupt_with(self, interrupt: Callable[[], None]) -> None:
         """Says how a fork can end this thread's call. It must be `calling`."""

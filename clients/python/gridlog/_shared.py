@@ -110,11 +110,12 @@ class SharedStream:
         self._responses.cancel()
         return True
 
-    def end_soon(self) -> None:
-        """Takes no more calls, and gives those that it has a short while to finish."""
+    def take_no_more_calls(self) -> None:
         with self._lock:
             self._ended.set()
-        until = time.monotonic() + FORK_PATIENCE
+
+    def end_by(self, until: float) -> None:
+        """Its calls have until then to finish."""
         while not self.end_if_idle(but_for="Read") and time.monotonic() < until:
             time.sleep(EXPIRY_PERIOD / 10)
         self._responses.cancel()
@@ -211,8 +212,11 @@ def end_idle_streams() -> None:
 
 def end_streams() -> None:
     """The same for a fork, which must also end the streams that have calls of an event loop."""
-    for stream in _STREAMS.copy():
-        if stream._process == this_process():
-            stream.end_soon()
-            for thread in stream._threads:
-                thread.join()
+    streams = [it for it in _STREAMS.copy() if it._process == this_process()]
+    until = time.monotonic() + FORK_PATIENCE
+    for stream in streams:
+        stream.take_no_more_calls()
+    for stream in streams:
+        stream.end_by(until)
+        for thread in stream._threads:
+            thread.join()

@@ -108,6 +108,8 @@ class Lease:
 
     def __exit__(self, _kind: object, raised: BaseException | None, _traceback: object) -> None:
         """It raises no `NoEffect`, which would seem to speak of the writes in the block."""
+        if self._process != this_process() and raised is None:
+            raise errors.LeaseLapsed("the lease has stayed with the process that took it")
         was_sure = not (self.lost.is_set() or self._file.is_in_doubt())
         try:
             self.release()
