@@ -6,6 +6,6 @@
 
 **Cause.** `Lease.__exit__` asks whether the lease was held throughout only if `release` raises. In a forked process that returns at once.
 
-**Open.** No fix has been tried. The next step is to raise `LeaseLapsed` in any other process than the lease's own.
+**Fix.** Leaving the block raises `LeaseLapsed` in any other process than the lease's own, unless the block itself has raised.
 
-**Test.** The fault case of this name is expected to fail.
+**Test.** The fault case of this name.

@@ -6,6 +6,6 @@
 
 **Cause.** `find_lease` hides departures to volumes that the caller may not use, so the search ends at the first volume.
 
-**Open.** No fix has been tried. The next step is to search the caller's other volumes when a departure was hidden.
+**Fix.** The home answers as it does for [a departure that it has forgotten](busy-volume-forgets-where-a-lease-went.md), so the client searches all the caller's volumes. That names no other volume.
 
-**Test.** The fault case of this name is expected to fail.
+**Test.** The fault case of this name.

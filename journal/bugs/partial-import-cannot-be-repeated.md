@@ -10,4 +10,7 @@ Nothing runs twice, and an import under a new number makes the rest.
 **Cause.** In format 3 the client sent such an import in steps, and only the first had the caller's number. The home partition stored that reply as [unfinished](import-runs-twice.md).
 The client [no longer takes steps](widest-import-goes-in-steps.md), so nothing carries out the others.
 
+**Why it stays.** The stored reply has only the first step, so carrying out the rest could bring back an entry that a later step made and somebody has deleted.
+No release wrote format 3, and the manual now says to let numbered imports end before such a cluster is stopped.
+
 **Test.** The fault case of this name is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Following a lease takes a trip for each volume, and each attempt began again.
 
-**Fix.** The cache of routes keeps the volumes that a search had left, and then the path that it found. The next write goes on from there. A hint decides no answer, and one outside the caller's volumes is ignored.
+**Fix.** The cache of routes keeps the volumes that a search had left, and then the path that it found, until a write there has an answer. The next write goes on from there. A hint decides no answer, and one outside the caller's volumes is ignored.
 
 The check also saw a slow rename between volumes. Its splits outlast an attempt, and there only the planner's stress setting merged them again. That is unchanged.
 

@@ -132,8 +132,10 @@ def take_a_floor_away(ask: Ask, volume: str, other: str) -> None:
         ask("delete", path=f"{volume}/zebra")
 
 
-def exchange_a_volume_with_itself(ask: Ask, volume: str, other: str) -> None:
+def exchange_an_entry_with_itself(ask: Ask, volume: str, other: str) -> None:
     ask("rename", **{"from": volume, "to": volume}, exchange=True)
+    ask("create", path=f"{volume}/zebra")
+    ask("rename", **{"from": f"{volume}/zebra", "to": f"{volume}/zebra"}, exchange=True, token=1)
 
 
 RULES = [
@@ -148,7 +150,7 @@ RULES = [
     bury_a_file_under_a_floor,
     keep_a_floor_through_other_changes,
     take_a_floor_away,
-    exchange_a_volume_with_itself,
+    exchange_an_entry_with_itself,
 ]
 
 
