@@ -6,6 +6,7 @@
 
 **Cause.** It promised that 255 KiB of input go in one append. But the length of a line of 128 bytes or more takes a byte more than its ending did, so that can be 257 KiB, and a command has 256.
 
-**Fix.** The promise is for 253 KiB, which always fits. Larger input that fits still goes in one append, and the rest in several, as all input of over 255 KiB did.
+**Fix.** None yet. A first try lowered the promise to 253 KiB, and sent the rest in two appends. It was undone: it traded a clean refusal for half an append, where the manual had promised all or nothing.
+A true fix needs a denser encoding of a batch's lengths, and so a new format.
 
-**Test.** The fault case of this name.
+**Test.** The fault case of this name, which is expected to fail.

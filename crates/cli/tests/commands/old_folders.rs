@@ -107,7 +107,8 @@ fn restore(from: &Path) -> Shell {
     let (mut shell, from) = (Shell::new(), from.display());
     shell.run(&format!("restore --from {from} --check"));
     let layout = "--shards 3 --replicas 2 --lanes 1 --generation 1";
-    shell.run(&format!("restore --from {from} --dir gridlog-data {layout}"));
+    // Some of their volumes collect without a floor.
+    shell.run(&format!("restore --from {from} --dir gridlog-data {layout} --assume-contents"));
     shell.up("");
     assert_eq!(shell.status()["format"], 7);
     shell

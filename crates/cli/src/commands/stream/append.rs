@@ -16,9 +16,8 @@ const BLOCK_BYTES: usize = 64 << 10;
 const QUEUED_BLOCKS: usize = 16;
 /// No longer line is a record, even in base64.
 const LONGEST_LINE_BYTES: usize = 2 * MAX_RECORD_BYTES;
-/// With `--if-end`, input of up to this size is appended whole or not at all. It always fits in one
-/// append, although the length of a line of 128 bytes takes one byte more than its ending did.
-const ATOMIC_INPUT_BYTES: usize = 253 << 10;
+/// With `--if-end`, input of up to this size is appended whole or not at all.
+const ATOMIC_INPUT_BYTES: usize = 255 << 10;
 const UTF_8_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Append each line of standard input as a record, and print each one's position
@@ -29,7 +28,7 @@ const UTF_8_MARK: &[u8] = "\u{feff}".as_bytes();
 pub struct Args {
     name: String,
     /// Append only if the stream ends at this position, and no other writer's records come between.
-    /// Input of up to 253 KiB is appended whole or not at all
+    /// Input of up to 255 KiB is appended whole or not at all
     #[arg(long, value_name = "POSITION")]
     if_end: Option<u64>,
     /// Each line is a record in base64
