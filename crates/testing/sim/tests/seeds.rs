@@ -118,9 +118,17 @@ fn any_slot_of_an_archive_restores_to_the_state_that_the_cluster_had() {
     assert!(campaign.failed.is_empty(), "{campaign}");
     for what in [
         "archive_gaps",
+        "archive_lag_reported",
+        "archive_lags_checked",
+        "archive_losses_noticed",
         "archive_objects_pruned",
+        "archive_slow_pages",
         "archive_store_failures",
+        "archive_times_found",
+        "archive_times_refused",
+        "archive_writes_lost",
         "archivers_killed",
+        "archives_restored_across_a_move",
         "archives_restored_in_a_move",
         "archives_with_gaps",
         "pruners_killed",
@@ -132,7 +140,7 @@ fn any_slot_of_an_archive_restores_to_the_state_that_the_cluster_had() {
 #[test]
 fn an_upgrade_in_the_middle_of_a_storm_keeps_every_promise() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
-    let campaign = run_seeds(simulate_upgrade, 0..200, threads, |_| {});
+    let campaign = run_seeds(simulate_upgrade, 0..300, threads, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
     assert!(campaign.reach["upgrades_of_a_begun_log"].seeds > 100, "{campaign}");
 }

@@ -51,6 +51,9 @@ pub(crate) struct Checkpointer<S, F: Fs> {
     counted_at_start: u64,
     /// The last step saved a busy partition, so the next is the checkpoint's.
     has_saved_busy: bool,
+    /// What [`Saved::migration_bytes`](crate::Saved::migration_bytes) was when the last checkpoint ended, and
+    /// what the present one has written.
+    migration_bytes: (u64, u64),
     incoming: Option<(Ticket, Incoming<F>)>,
     preloader: Preloader<S>,
     pub release: Release,
@@ -67,6 +70,8 @@ pub(crate) struct Checkpointer<S, F: Fs> {
 pub(crate) enum Step {
     Idle,
     Wrote,
+    /// Only the manifest is left, and it waits for the journal's next save.
+    AwaitsSave,
     DiskFull,
 }
 
@@ -90,6 +95,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             busy: BusyPartitions::default(),
             counted_at_start: 0,
             has_saved_busy: false,
+            migration_bytes: (0, 0),
             incoming: None,
             preloader: Preloader::new(),
             release: Release::default(),
@@ -133,8 +139,8 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
             Job::WriteVerdict(verdict) => {
                 return verdict.write(&self.journal_writer.fs).map(|()| None);
             }
-            Job::KeepJournalAfter(slots) => {
-                *self.journal_writer.peers_durable.lock() = slots;
+            Job::KeepJournalFor(readers) => {
+                *self.journal_writer.readers.lock() = readers;
                 return Ok(None);
             }
             Job::Hold(hold) => {
@@ -315,13 +321,23 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let Some(mut checkpoint) = self.take_due_checkpoint()? else {
             return self.scrub().map(|()| Step::Idle);
         };
+        if checkpoint.awaits_save(&self.journal_writer) {
+            self.checkpoint = Some(checkpoint);
+            return Ok(Step::AwaitsSave);
+        }
         let haste = match self.is_overdue() {
             true => Haste::Utmost,
             false => checkpoint.haste(&self.journal_writer, self.can_wait()?)?,
         };
         let stride = if haste == Haste::Utmost { Stride::LONG } else { Stride::SHORT };
         self.journal_writer.files.set_stride(stride);
+        let is_for_move = checkpoint.saves_arrivals(&self.journal_writer);
         let pace: Pace = &mut |bytes| {
+            if is_for_move {
+                let (before, written) = &mut self.migration_bytes;
+                *written += bytes;
+                self.journal_writer.migration_bytes.fetch_max(*before + *written, Relaxed);
+            }
             // A gap in the journal blocks trimming of the log, and may open while a file is
             // written.
             pace(bytes, if self.journal_writer.has_lapsed() { Haste::Utmost } else { haste })
@@ -330,6 +346,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         match checkpoint.step(&self.lanes, &self.journal_writer, pace) {
             Ok(()) if checkpoint.is_done() => {
                 self.outdated.clear();
+                self.migration_bytes.0 = self.journal_writer.migration_bytes.load(Relaxed);
                 self.busy.on_checkpointed(self.counted_at_start);
             }
             Ok(()) => self.checkpoint = Some(checkpoint),
@@ -452,7 +469,7 @@ impl<S: StateMachine, F: Fs> Checkpointer<S, F> {
         let (lanes, journal_writer) = (&*self.lanes, &*self.journal_writer);
         let survey = lanes.survey(journal_writer.manifest_slot())?;
         self.earlier_replay_bytes = std::mem::take(&mut self.replay_bytes);
-        self.counted_at_start = self.busy.total_bytes();
+        (self.counted_at_start, self.migration_bytes.1) = (self.busy.total_bytes(), 0);
         if !journal_writer.spoiled.load(Relaxed) {
             return Some(Checkpoint::plan(lanes, journal_writer, survey, self.outdated.clone()));
         }
