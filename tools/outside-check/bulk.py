@@ -9,6 +9,7 @@ from __future__ import annotations
 import base64
 import contextlib
 import json
+import os
 import random
 import re
 import signal
@@ -192,7 +193,9 @@ class BulkFaults(TreeFaults):
 
     def import_at_once(self, volume: str, listings: list[Path], fault: Callable[[], None]) -> list[bool]:
         program = replace(self.cluster.program, binary=self.this_release)
-        commands = [program.spawn("import", listing, "--into", volume, "--timeout", RECOVERY_SECONDS) for listing in listings]
+        # Without its notes, a repeated import withholds every missing file that has data.
+        env = os.environ | {"XDG_STATE_HOME": str(self.cluster.folder.resolve() / "state")}
+        commands = [program.spawn("import", listing, "--into", volume, "--timeout", RECOVERY_SECONDS, env=env) for listing in listings]
         time.sleep(random.uniform(0, 0.2))
         fault()
         self.say("the imports said", sorted({"".join(command.communicate())[-200:] for command in commands}))

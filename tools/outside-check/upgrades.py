@@ -32,7 +32,7 @@ class UpgradeFaults(Faults):
             cluster.kill(struck)
         self.start_in_any_order(struck)
         is_whole: bool = self.recovers("upgrade")
-        if is_whole and cluster.status.get("format") != 5:
+        if is_whole and cluster.status.get("format") != 6:
             self.trouble("the upgrade has not raised the log's format")
         return is_whole
 
