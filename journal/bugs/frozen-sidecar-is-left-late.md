@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried. The next step is to shorten that wait once [dead-sidecars-swamp-the-batchers](dead-sidecars-swamp-the-batchers.md) is fixed.
 
-**Test.** It has no test. One needs a sidecar that pauses twice, and a measure of its client's wait.
+**Test.** The fault case of this name is expected to fail.
