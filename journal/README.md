@@ -170,6 +170,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [Checks without counted versions](checks-without-counted-versions.md): what each still catches
 - [A second reading of the tests that were changed](changed-tests.md)
 - [The gate](the-gate.md): where its time went, and chance in its tests
+- [Making tests strict again](making-tests-strict-again.md), and why some had failed once
 - [The manual](the-manual.md): halving it without losing a fact
 - [The manual, tried as a new user would](a-new-user.md): nine stumbles between the README and going live
 - [Final checks](final-checks.md), and [leads that nobody has followed](leads-at-0.3.0.md)
