@@ -336,32 +336,31 @@ impl LateWrites {
         self.entries.retain(|_, it| !is_in(&it.1, path));
     }
 
-    fn let_act(&mut self, tenant: &mut Tenant, volume: &mut Volume) {
+    fn let_act(&mut self, tenant: &mut Tenant, volume: &mut Volume, aim: &str) {
         let listing = volume.listing(VOLUME);
-        match tenant.act(volume) {
-            Some(Deed::Wrote(path)) => {
-                if !listing.contains_key(&path) {
-                    self.forget(&path);
-                }
-                let above = Vec::from_iter(ancestors(&path).map(|it| id_of(&listing[it])));
-                if self.is_tree_read || above.last().is_some_and(|it| self.directories.contains(it))
-                {
-                    let entry = volume.stat(&path).unwrap();
-                    self.directories
-                        .extend(Some(id_of(&entry)).filter(|_| !listing.contains_key(&path)));
-                    self.entries.insert(id_of(&entry), (entry, path, above));
-                }
+        let (taken, written) = match tenant.act_near(volume, aim) {
+            Some(Deed::Wrote(path)) => (vec![], vec![path]),
+            Some(Deed::Took(paths)) => (paths, vec![]),
+            Some(Deed::Remade(paths)) => (paths[..1].to_vec(), paths),
+            None => return,
+        };
+        taken.iter().for_each(|path| self.forget(path));
+        for (_, entry) in listing.iter().filter(|it| taken.iter().any(|path| is_in(it.0, path))) {
+            self.entries.remove(&id_of(entry));
+            self.directories.remove(&id_of(entry));
+        }
+        let now = volume.listing(VOLUME);
+        for path in written {
+            let entry = now[&path].clone();
+            let is_made = listing.get(&path).map(id_of) != Some(id_of(&entry));
+            if is_made {
+                self.forget(&path);
             }
-            Some(Deed::Took(paths)) => {
-                paths.iter().for_each(|path| self.forget(path));
-                for (_, entry) in
-                    listing.iter().filter(|it| paths.iter().any(|path| is_in(it.0, path)))
-                {
-                    self.entries.remove(&id_of(entry));
-                    self.directories.remove(&id_of(entry));
-                }
+            let above = Vec::from_iter(ancestors(&path).map(|it| id_of(&now[it])));
+            if self.is_tree_read || above.last().is_some_and(|it| self.directories.contains(it)) {
+                self.directories.extend(Some(id_of(&entry)).filter(|_| is_made));
+                self.entries.insert(id_of(&entry), (entry, path, above));
             }
-            None => {}
         }
     }
 }
@@ -373,7 +372,7 @@ fn no_write_that_comes_between_two_requests_is_lost() {
         let (tenant, backup) = (&mut history.tenant, &history.backup);
         let hook = &mut |volume: &mut Volume, op: Op<'_>| {
             while tenant.rng.random_bool(0.5) {
-                late.let_act(tenant, volume);
+                late.let_act(tenant, volume, op.destination().unwrap_or(op.path()));
             }
             late.before_request(volume, op);
             None

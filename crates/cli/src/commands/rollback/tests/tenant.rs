@@ -30,11 +30,17 @@ pub enum Deed {
     Wrote(String),
     /// What was at these paths has been moved or deleted.
     Took(Vec<String>),
+    /// What was at the first of these paths has been deleted, and they have all been made.
+    Remade(Vec<String>),
 }
 
 impl Tenant {
-    /// It leaves alone what a rollback has staged.
     pub fn act(&mut self, volume: &mut Volume) -> Option<Deed> {
+        self.act_near(volume, "")
+    }
+
+    /// It prefers the entry at `aim`, if there is one, and leaves alone what a rollback has staged.
+    pub fn act_near(&mut self, volume: &mut Volume, aim: &str) -> Option<Deed> {
         let (rng, habits, guard) = (&mut self.rng, self.habits, Guard::default());
         let mut listing = volume.listing(VOLUME);
         listing.retain(|path, _| !path.contains("/.") && path != UPLOADS);
@@ -42,6 +48,8 @@ impl Tenant {
         let directory = directories.filter(|it| it.0.len() < 10).choose(rng)?.0;
         let to = &format!("{directory}/{}", ["a", "b", "c"].choose(rng)?);
         let (path, entry) = listing.iter().skip(1).choose(rng).or(listing.iter().next())?;
+        let (path, entry) =
+            listing.get_key_value(aim).filter(|_| rng.random()).unwrap_or((path, entry));
         let token = entry.attributes.lease.map(|it| it.token);
         let data = &format!("{}{}", volume.at.position.0, "+".repeat(rng.random_range(0..20)));
         let wrote = |path: &String| Deed::Wrote(path.clone());
@@ -71,13 +79,16 @@ impl Tenant {
             // It deletes an entry, and makes it again with the names that it had.
             24..=26 => {
                 volume.delete(path, false).ok()?;
+                let mut made = Vec::new();
                 let below = listing.range(path.clone()..).take_while(|it| it.0.starts_with(path));
                 for (index, (path, old)) in
                     below.enumerate().filter(|it| it.0 == 0 || rng.random_bool(0.7))
                 {
-                    _ = volume.make(path, old.attributes.kind, &format!("{data}/{index}"));
+                    let outcome =
+                        volume.make(path, old.attributes.kind, &format!("{data}/{index}"));
+                    made.extend(outcome.ok().map(|_| path.clone()));
                 }
-                Some(took(&[path]))
+                Some(if made.first() == Some(path) { Deed::Remade(made) } else { took(&[path]) })
             }
             27 => {
                 let op = Op::TrashList { path: VOLUME, after: None, limit: None };
