@@ -45,6 +45,27 @@ It found two faults in the new planner:
 - **Seed 11,684.** The old directory took its stand-in's entries at the volume's top. That took them out of the quotas above, and after an interruption one could not get in again. The old directory now waits beside its stand-in.
 - **Seed 19,042.** A link was made again while its directory did not fit. The old link then turned up, and stayed in the wrong place, with status 0.
 
+After those fixes, 150,000 seeds passed plainly and with interruptions, and 30,000 with the racing tenant.
+
+Eleven of the old planner's faults are planted in the new one, in `tools/mutants/bugs/cli.toml`, and the gate's seeds catch each. At first they missed two: the refreshed guard, and the list of a directory that
+had just been made again. Both need a write to one path between two particular requests. So the tenant now often aims at the path of the next request. The guard is still the rarest, first caught at seed 952.
+
+## Measured
+
+0.4.0's command and this one, in the `quick` profile, took turns against a cluster of 0.4.0 with one replica. All ran on four cores of a heavily overloaded machine, so the times are rough. Each directory had 1,000 files.
+
+| Since the backup | Writes, then and now | Seconds in 0.4.0 | Seconds now |
+| --- | --- | --- | --- |
+| 100,000 files deleted into the trash | 1 and 1 for each file | 2.1, 2.2, 2.3 | 2.1, 2.2, 2.5 |
+| 100,000 files deleted for good | 1 and 1 | 2.2 | 2.4 |
+| 20,000 files replaced | 3 and 2 | 1.0, 1.0, 1.3 | 0.9, 1.0, 1.0 |
+| 50,000 files replaced | 3 and 2 | 3.3 | 3.7 |
+| The top deleted, and made again with all 100,000 names | 1 and 2 | 1.9, 1.9, 2.2 | 4.1, 4.3, 4.7 |
+
+The last row is the price of never moving a newer directory. With 20,000 replaced files and room for 10, one run took 8 s and 140,000 writes. 0.4.0 had not finished after a minute and 4.2 million.
+
+0.4.0 was killed during twelve rollbacks of 1,400 files, and five of those left entries under temporary names. This command finished or undid each exactly.
+
 ## What remains
 
 - A directory that is moved back takes a tenant's late writes along.
