@@ -5,7 +5,7 @@
 Independent tests of 0.4.0 found thirteen bugs in [the first planner](rollback.md#a-rollback), and most had one cause. It undeleted directories to look inside, exchanged entries before it knew that their data could
 return, and did not record where an entry had come from. So it was rewritten to a few rules.
 
-1. **Entries wait at the volume's top,** under names that say which path's rollback staged them, and whether they came from the trash. Every run reads all of those.
+1. **Entries from the trash wait at the volume's top,** and [live ones in their own directories](bugs/rollback-hides-live-files-over-a-quota.md), under names that say which path's rollback staged them, and whether they came from the trash. Every run reads all of those.
 2. **Prepare, then replace.** An old file gets its old data first, and one guarded move then trashes its successor.
 3. **A newer directory is never moved,** and is removed only while it is empty. It stands in for the old one.
 4. **A guard is never refreshed.**

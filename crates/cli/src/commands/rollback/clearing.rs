@@ -8,7 +8,8 @@ use super::tree::{ANCHOR, STAGING};
 /// Entries that are to go, and the wanted ones that are directly inside them.
 #[derive(Default)]
 pub struct Clearing {
-    pub wanted: Vec<u64>,
+    /// Each comes with the directory in which it is to wait.
+    pub wanted: Vec<(u64, u64)>,
     pub unwanted: Vec<u64>,
 }
 
@@ -28,7 +29,7 @@ impl Plan<'_> {
             let predecessor = self.predecessor(directory, id).filter(|_| self.may_be_replaced(id));
             let stands_for = if self.is_wanted(id) { Some(id) } else { predecessor };
             match (stands_for, is_in_surplus) {
-                (Some(_), true) => surplus.wanted.push(id),
+                (Some(_), true) => surplus.wanted.push((id, STAGING)),
                 (None, false) => surplus.unwanted.push(id),
                 _ => {}
             }
@@ -38,16 +39,29 @@ impl Plan<'_> {
         surplus
     }
 
-    /// How to free the names of `tops`, unless something at or below them has to stay.
-    pub fn clearing(&self, tops: impl IntoIterator<Item = u64>) -> Option<Clearing> {
-        let (mut clearing, mut waiting) = (Clearing::default(), Vec::from_iter(tops));
-        while let Some(id) = waiting.pop() {
+    /// Where an entry waits that has to leave `leaving`, which is itself or a directory above it. A live one stays
+    /// below the quotas above that, since they might not let it in again.
+    fn refuge(&self, leaving: u64) -> u64 {
+        let parent = self.present.parent(leaving);
+        let is_top = self.present.path(parent) == self.staging.volume;
+        if is_top || self.origin(leaving) == Origin::Trash { STAGING } else { parent }
+    }
+
+    /// How to free the name of an entry, unless something at or below it has to stay.
+    pub fn clearing_of(&self, id: u64) -> Option<Clearing> {
+        self.clearing(vec![(id, self.refuge(id))])
+    }
+
+    /// The same for several entries, each with its refuge.
+    fn clearing(&self, mut waiting: Vec<(u64, u64)>) -> Option<Clearing> {
+        let mut clearing = Clearing::default();
+        while let Some((id, refuge)) = waiting.pop() {
             let is_free = self.present.get(id).attributes.lease.is_none();
             if is_free && self.is_wanted(id) && !self.is_stuck(id) {
-                clearing.wanted.push(id);
+                clearing.wanted.push((id, refuge));
             } else if is_free && self.may_go(id) && !self.is_refused(id) {
                 clearing.unwanted.push(id);
-                waiting.extend(self.present.children(id));
+                waiting.extend(self.present.children(id).map(|it| (it, refuge)));
             } else {
                 return None;
             }
@@ -114,9 +128,11 @@ impl Plan<'_> {
         for id in self.present.children(stand_in) {
             let entry = self.present.get(id);
             match self.predecessor(Some(old), id) {
-                None => tops.push(id),
+                None => tops.push((id, self.refuge(stand_in))),
                 Some(past) if self.present_id(past) == id && entry.attributes.lease.is_none() => {
-                    tops.extend(self.present.child(old, &entry.name));
+                    tops.extend(
+                        self.present.child(old, &entry.name).map(|it| (it, self.refuge(old))),
+                    );
                 }
                 Some(_) => return None,
             }
@@ -128,10 +144,6 @@ impl Plan<'_> {
     /// quotas above, which might not let them in again.
     pub fn stage_for_handover(&self, old: u64) -> Option<Write> {
         let stand_in = Some(self.present_id(old)).filter(|&it| !self.present.is_empty(it))?;
-        let parent = self.present.parent(stand_in);
-        let is_top = self.present.path(parent) == self.staging.volume;
-        let directory = if is_top { STAGING } else { parent };
-        let to = self.staged_name(directory, Origin::Alive, old, &self.past().path(old));
-        Some(Write::Move { id: old, to, over: None })
+        Some(self.stage(old, self.refuge(stand_in), Origin::Alive))
     }
 }

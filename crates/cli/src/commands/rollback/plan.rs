@@ -255,8 +255,8 @@ impl<'a> Plan<'a> {
     }
 
     /// Moves an entry of the past out of the way.
-    pub fn stage(&self, id: u64, origin: Origin) -> Write {
-        let to = self.staged_name(STAGING, origin, id, &self.past().path(id));
+    pub fn stage(&self, id: u64, directory: u64, origin: Origin) -> Write {
+        let to = self.staged_name(directory, origin, id, &self.past().path(id));
         Write::Move { id, to, over: None }
     }
 

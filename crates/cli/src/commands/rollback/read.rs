@@ -8,7 +8,7 @@ use gridlog_metadata::api::{Answer, DeadRow, FullEntry, Kind, Op, Scan, TrashEnt
 use super::plan::{Deleted, Obstacle, Plan};
 use super::send::Files;
 use super::staging::{ANY_PREFIX, Staged, top_in_name_of_0_4};
-use super::tree::{ANCHOR, STAGING};
+use super::tree::{ANCHOR, STAGING, Tree};
 use crate::commands::past::join;
 use crate::escape;
 
@@ -71,7 +71,7 @@ impl<F: Files> Reader<'_, '_, F> {
                 continue;
             }
             directories.extend(Some(id).filter(|_| kind == Kind::Directory));
-            if self.was_leased(id) && parent != STAGING && parent != self.plan.past().parent(id) {
+            if self.was_leased(id) && parent != self.plan.past().parent(id) {
                 self.note_place(id, &self.plan.present.path(id));
             }
         }
@@ -85,9 +85,15 @@ impl<F: Files> Reader<'_, '_, F> {
     /// Notes where a file that was leased has been found. One that is renamed within its directory, as a log is when
     /// it is rotated, is no upload.
     fn note_place(&mut self, id: u64, path: &str) {
-        let directory_of = |path: &str| path.rsplit_once('/').map(|it| it.0.to_owned());
-        let is_staged = self.plan.staging.split(path).is_some_and(|(_, rest)| rest.is_empty());
-        if !is_staged && directory_of(path) != directory_of(&self.plan.past().path(id)) {
+        let (past, present) = (self.plan.past(), &self.plan.present);
+        // The trash has only a path, and the directory may have been renamed before the delete.
+        let (directory, name) = (past.parent(id), path.rsplit('/').next().unwrap_or_default());
+        let is_in = |tree: &Tree| join(&tree.path(directory), name) == path;
+        let has_stayed = match Staged::parse(name) {
+            Some(staged) => self.plan.staging.was_beside(&staged, &past.path(id)),
+            None => is_in(past) || present.contains(directory) && is_in(present),
+        };
+        if !has_stayed {
             self.plan.found.uploads.insert(id);
         }
     }

@@ -6,6 +6,7 @@ use std::io;
 use super::HashMap;
 use super::plan::{Deleted, Obstacle, Plan, Write};
 use super::staging::{ANY_PREFIX, Origin, Staged};
+use super::tree::ANCHOR;
 use crate::commands::past::out_of_reach;
 use crate::escape;
 
@@ -114,7 +115,12 @@ pub fn problems(plan: &Plan<'_>) -> Vec<String> {
         plan.obstacles.keys().chain(plan.stand_ins.keys()).filter(|it| present.contains(**it));
     let on_their_way = unsettled.filter_map(|&id| present.ancestry(id).find(is_on_its_way));
     let is_unnamed = |id: &u64| past.contains(*id) || !plan.obstacles.contains_key(id);
-    for id in plan.own_leftovers().chain(on_their_way).filter(is_unnamed) {
+    let has_made_way = |&id: &u64| {
+        let name = &present.get(id).name;
+        Staged::parse(name).is_some() && past.contains(id) && past.get(id).name != *name
+    };
+    let made_way = present.children(ANCHOR).flat_map(|it| present.subtree(it)).filter(has_made_way);
+    for id in plan.own_leftovers().chain(on_their_way).chain(made_way).filter(is_unnamed) {
         let path = escape::line(present.path(id));
         lines.push(format!("left {path}: it was on its way, and a later run finds it there"));
     }

@@ -154,9 +154,10 @@ impl<'a, F: Files> Run<'a, F> {
         self.carry_out(writes.collect()).await
     }
 
-    async fn stage(&mut self, ids: Vec<u64>) -> anyhow::Result<()> {
-        let writes = ids.into_iter().map(|id| (id, self.plan.stage(id, self.plan.origin(id))));
-        self.carry_out(writes.collect()).await
+    async fn stage(&mut self, wanted: impl IntoIterator<Item = (u64, u64)>) -> anyhow::Result<()> {
+        let stage = |(id, refuge)| (id, self.plan.stage(id, refuge, self.plan.origin(id)));
+        let writes = wanted.into_iter().map(stage).collect();
+        self.carry_out(writes).await
     }
 
     /// Deletes from the bottom up. A directory that keeps an entry stays.
@@ -173,8 +174,8 @@ impl<'a, F: Files> Run<'a, F> {
     }
 
     async fn clear(&mut self, clearings: Vec<Clearing>) -> anyhow::Result<()> {
-        let wanted = HashSet::from_iter(clearings.iter().flat_map(|it| it.wanted.iter().copied()));
-        self.stage(wanted.into_iter().collect()).await?;
+        let wanted = HashMap::from_iter(clearings.iter().flat_map(|it| it.wanted.iter().copied()));
+        self.stage(wanted).await?;
         self.delete(clearings.into_iter().flat_map(|it| it.unwanted).collect()).await
     }
 
@@ -270,7 +271,7 @@ impl<'a, F: Files> Run<'a, F> {
             self.plan.obstacles.insert(past, Obstacle::Taken);
             stuck.push(past);
         }
-        let clearings = blocked.into_keys().filter_map(|it| self.plan.clearing([it]));
+        let clearings = blocked.into_keys().filter_map(|it| self.plan.clearing_of(it));
         self.clear(clearings.collect()).await
     }
 
@@ -340,7 +341,7 @@ impl<'a, F: Files> Run<'a, F> {
         let writes = carried
             .iter()
             .filter(is_as_before)
-            .map(|&(old, _)| (old, plan.stage(old, origins[&old])));
+            .map(|&(old, _)| (old, plan.stage(old, STAGING, origins[&old])));
         self.attempt(writes.collect()).await.map(drop)
     }
 

@@ -11,7 +11,8 @@
 //! **Invariant: nothing at or below a `t` name has to stay alive.** It has come from the trash, or is a successor
 //! that has been exchanged away. So all of it may go to the trash at once.
 //!
-//! Only an old directory that is taking over from a newer one waits elsewhere, which is beside that one.
+//! A live entry that makes way waits beside the name that it frees, and so does an old directory that is taking over
+//! from a newer one. They then stay below their quotas, and within the tree that a later run reads.
 //!
 //! They are not in a directory of their own, since that would need a name under a quota that may be exactly full.
 
@@ -86,13 +87,23 @@ impl Staging {
 
     /// A name for the entry that is known by `path`.
     pub fn name(&self, origin: Origin, number: u64, path: &str) -> String {
+        let mark = if origin == Origin::Alive { 'l' } else { 't' };
+        format!("{PREFIX}{}-{mark}{number}-{}", self.owner, self.label(path))
+    }
+
+    /// Whether the entry with that name was known by a path in the same directory as `path`.
+    pub fn was_beside(&self, staged: &Staged<'_>, path: &str) -> bool {
+        let directory_of = |label: &str| label.rsplit_once('%').map(|it| it.0.to_owned());
+        directory_of(staged.label) == directory_of(&self.label(path))
+    }
+
+    fn label(&self, path: &str) -> String {
         let label = match self.split(path) {
             Some((staged, rest)) => [staged.label, rest].concat(),
             None => path.get(self.volume.len() + 1..).unwrap_or_default().into(),
         };
         let start = label.ceil_char_boundary(label.len().saturating_sub(MOST_LABEL_BYTES));
-        let mark = if origin == Origin::Alive { 'l' } else { 't' };
-        format!("{PREFIX}{}-{mark}{number}-{}", self.owner, label[start..].replace('/', "%"))
+        label[start..].replace('/', "%")
     }
 }
 

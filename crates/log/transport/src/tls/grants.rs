@@ -15,13 +15,53 @@ use super::{Grant, Holder, TlsError, read, read_checked};
 /// Stands for all volumes. Names are percent-encoded, so no volume is written like this.
 const ALL: &str = "*";
 
-/// All the lines of each name, in their order. No list is empty.
+/// What one or more files have said of each name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Grants(BTreeMap<String, Vec<Grant>>);
+pub(super) struct Grants(BTreeMap<String, History>);
+
+/// Invariant: only a line that is appended to a file which had `applied` gives a volume back. Files can be
+/// older, tidied or another operator's, and nothing else shows which of two is the later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct History {
+    applied: Grant,
+    /// The lines of the last file that ended with `applied`, or with what that was then.
+    agreed: Vec<Grant>,
+    /// The lines of each file so far, unless a later one went on from them.
+    files: Vec<Vec<Grant>>,
+}
+
+impl History {
+    const EMPTY: History = History { applied: Grant::All, agreed: Vec::new(), files: Vec::new() };
+
+    fn read(&mut self, lines: Vec<Grant>) {
+        let Some(last) = lines.last() else { return };
+        let is_known = self.files.iter().any(|it| it.starts_with(&lines));
+        let is_agreed = self.agreed.last().is_none_or(|it| *it == self.applied);
+        let is_appended = is_agreed && !is_known && lines.starts_with(&self.agreed);
+        self.applied = if is_appended { last.clone() } else { common(&self.applied, last) };
+        if self.applied == *last {
+            self.agreed.clone_from(&lines);
+        }
+        if !is_known {
+            self.files.retain(|it| !lines.starts_with(it));
+            self.files.push(lines);
+        }
+    }
+}
+
+/// The volumes that both grant.
+fn common(one: &Grant, other: &Grant) -> Grant {
+    match (one, other) {
+        (Grant::All, it) | (it, Grant::All) => it.clone(),
+        (Grant::Only(one), Grant::Only(other)) => {
+            Grant::Only(one.iter().filter(|it| other.contains(*it)).cloned().collect())
+        }
+    }
+}
 
 impl Grants {
     pub fn of(pem: &[u8]) -> Grants {
-        let mut grants = Grants::default();
+        let mut lines = BTreeMap::<_, Vec<_>>::new();
         for words in granted_words(&String::from_utf8_lossy(pem)) {
             let Some((&name, volumes)) = words.split_first() else { continue };
             // No volume's name has a slash, and `certs client` takes one that is written as a path.
@@ -30,30 +70,34 @@ impl Grants {
                 [Word::Bare(ALL)] => Grant::All,
                 _ => Grant::Only(volumes.iter().map(volume).collect()),
             };
-            grants.0.entry(meaning(name)).or_default().push(grant);
+            lines.entry(meaning(name)).or_default().push(grant);
         }
+        let mut grants = Grants::default();
+        lines.into_iter().for_each(|(name, lines)| grants.history_of(name).read(lines));
         grants
     }
 
-    /// Takes up the lines of another file. A name keeps its own if that file has only the first of
-    /// them, or none, since the file is then an older one. So only a new line gives a volume back.
-    pub fn update(&mut self, file: Grants) {
-        for (name, lines) in file.0 {
-            let known = self.0.entry(name).or_default();
-            if !known.starts_with(&lines) {
-                *known = lines;
-            }
+    /// Takes up what files have said that were read later.
+    pub fn update(&mut self, later: Grants) {
+        for (name, History { applied, files, .. }) in later.0 {
+            let history = self.history_of(name);
+            files.into_iter().for_each(|lines| history.read(lines));
+            history.applied = common(&history.applied, &applied);
         }
+    }
+
+    fn history_of(&mut self, name: String) -> &mut History {
+        self.0.entry(name).or_insert(History::EMPTY)
     }
 
     /// The grant that counts for this name.
     pub fn get(&self, name: &str) -> Option<&Grant> {
-        self.0.get(name)?.last()
+        Some(&self.0.get(name)?.applied)
     }
 
     /// The same for every name.
     pub fn iter(&self) -> impl Iterator<Item = (&String, &Grant)> {
-        self.0.iter().filter_map(|(name, lines)| Some((name, lines.last()?)))
+        self.0.iter().map(|(name, history)| (name, &history.applied))
     }
 
     pub fn allow(&self, holder: &Holder) -> bool {
@@ -156,6 +200,31 @@ mod tests {
     fn any_volume_is_read_as_it_was_written() {
         let grant = only(["a b", "#1", "\"q\"", "*", "50%", "zürich", "a,b;c"]);
         assert_eq!(Grants::of(line("ops@x", &grant).as_bytes()).get("ops@x"), Some(&grant));
+    }
+
+    /// What applies after these files, in which a letter is a volume and a space ends a line.
+    fn after(files: &[&str]) -> String {
+        let mut known = Grants::default();
+        for file in files {
+            let volumes = |line: &str| String::from_iter(line.chars().flat_map(|it| [' ', it]));
+            let lines = file.split(' ').map(|line| format!("granted: shop{}\n", volumes(line)));
+            known.update(Grants::of(String::from_iter(lines).as_bytes()));
+        }
+        let Some(Grant::Only(volumes)) = known.get("shop") else { panic!("{known:?}") };
+        volumes.iter().cloned().collect()
+    }
+
+    #[test]
+    fn a_file_that_has_diverged_can_only_take_volumes_away() {
+        assert_eq!(after(&["a", "ab"]), "a");
+        assert_eq!(after(&["a", "ab", "ab abc"]), "a");
+        assert_eq!(after(&["abc ab", "abc bc"]), "b");
+        assert_eq!(after(&["abc ab", "abc bc", "abc ab abd"]), "b");
+        assert_eq!(after(&["a ab", "a"]), "a");
+        assert_eq!(after(&["a ab a", "a", "a ab"]), "a");
+        // Once a file agrees again, a further line counts.
+        assert_eq!(after(&["a", "ab", "ab a", "ab a ac"]), "ac");
+        assert_eq!(after(&["ab a", "ab b", "ab b ", "ab b  b"]), "b");
     }
 
     #[test]
