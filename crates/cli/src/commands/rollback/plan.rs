@@ -321,10 +321,12 @@ impl<'a> Plan<'a> {
         if let Some(deleted) = unopened.get(&past) {
             return Err(deleted.refusal.map_or(Obstacle::Missing, Obstacle::Refused));
         }
+        let is_all_opened = || unopened.values().all(|it| it.is_above);
         match moved_out.as_ref().map(|it| it.get(&past)) {
             _ if self.is_at_hand(self.present_id(past)) => Ok(()),
             Some(Some(path)) => Err(Obstacle::MovedOut(path.clone())),
-            Some(None) if self.past().kind(past) != Kind::File => Ok(()),
+            // It is made again only if it cannot be in a deleted directory of this tree.
+            Some(None) if self.past().kind(past) != Kind::File && is_all_opened() => Ok(()),
             _ => Err(Obstacle::Missing),
         }
     }
