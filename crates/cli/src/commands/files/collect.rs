@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use gridlog_client::{Cluster, Namespace};
-use gridlog_metadata::api::{Collection, DeadRow, Op, Receipt, partition_of};
+use gridlog_client::{Cluster, Error, Namespace};
+use gridlog_metadata::api::{self, Collection, DeadRow, Op, Receipt, partition_of};
 
 use super::Target;
 use crate::commands::remains;
@@ -77,8 +77,8 @@ pub async fn turn_on(
     path: &str,
     (overwrites, floor_s): (Option<bool>, Option<u32>),
 ) -> anyhow::Result<()> {
-    let set = |overwrites| Op::CollectSet { path, collection: Some(asked(overwrites, floor_s)) };
-    let explain = |error| errors::about(error, set(false), cluster);
+    let set = |collection| Op::CollectSet { path, collection: Some(collection) };
+    let explain = |error| errors::about(error, set(asked(false, floor_s)), cluster);
     let present = async || {
         let home = DeadRow { queue: partition_of(path), position: 0, id: 0 };
         remains::page(files, path, home, 0).await.map(|it| it.collection).map_err(explain)
@@ -90,7 +90,14 @@ pub async fn turn_on(
         !(has_floor && had_overwrites && overwrites == Some(false) && floor_s.is_none()),
         "{name} has a floor, which also keeps former data for a rollback; to stop that, give --floor too"
     );
-    files.execute(set(overwrites.unwrap_or(had_overwrites))).await.map_err(explain)?;
+    let collection =
+        overwrites.map_or(Collection::KeepingOverwrites { floor_s }, |it| asked(it, floor_s));
+    let mut outcome = files.execute(set(collection)).await;
+    if overwrites.is_none() && matches!(outcome, Err(Error::Rejected(api::Error::Invalid))) {
+        // Format 6 can only be sent back what was read, which another operator may just have changed.
+        outcome = files.execute(set(asked(had_overwrites, floor_s))).await;
+    }
+    outcome.map_err(explain)?;
 
     let done = |error: anyhow::Error| error.context("it was done, but its result cannot be shown");
     let Some(new) = present().await.map_err(done)? else { return Ok(()) };

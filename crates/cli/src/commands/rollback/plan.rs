@@ -255,8 +255,8 @@ impl<'a> Plan<'a> {
     }
 
     /// Moves an entry of the past out of the way.
-    pub fn stage(&self, id: u64, origin: Origin) -> Write {
-        let to = self.staged_name(STAGING, origin, id, &self.past().path(id));
+    pub fn stage(&self, id: u64, directory: u64, origin: Origin) -> Write {
+        let to = self.staged_name(directory, origin, id, &self.past().path(id));
         Write::Move { id, to, over: None }
     }
 
@@ -321,10 +321,12 @@ impl<'a> Plan<'a> {
         if let Some(deleted) = unopened.get(&past) {
             return Err(deleted.refusal.map_or(Obstacle::Missing, Obstacle::Refused));
         }
+        let is_all_opened = || unopened.values().all(|it| it.is_above);
         match moved_out.as_ref().map(|it| it.get(&past)) {
             _ if self.is_at_hand(self.present_id(past)) => Ok(()),
             Some(Some(path)) => Err(Obstacle::MovedOut(path.clone())),
-            Some(None) if self.past().kind(past) != Kind::File => Ok(()),
+            // It is made again only if it cannot be in a deleted directory of this tree.
+            Some(None) if self.past().kind(past) != Kind::File && is_all_opened() => Ok(()),
             _ => Err(Obstacle::Missing),
         }
     }
