@@ -49,6 +49,7 @@ def scenario():
         client = Steady(cluster.client(timeout=60, program=old), "steady")
         if CONTROL:
             need(cluster.give(LAST, "upgrade", "finish")[0], "the upgrade was refused")
+            cluster.program = LAST
             cluster.roll(NEW)
         for host in [] if CONTROL else sorted(set(cluster.host.values())):
             names = [name for name in cluster.members if cluster.host[name] == host]
