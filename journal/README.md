@@ -166,6 +166,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [The outside check of servers, scans and the archive](outside-check-of-servers.md)
 - [The outside check of mailboxes, packed slots and deposits](outside-check-of-bulk.md)
 - [The outside check of release 0.4.0](outside-check-of-0.4.0.md): buckets, times, and a load that is measured against the highest rate
+- [Independent tests of 0.4.0 and of its first fixes](independent-tests-of-0.4.0.md), with their leads
 - [Checking `health` and the healer against the simulator](checking-health-and-spares.md)
 - [Checks without counted versions](checks-without-counted-versions.md): what each still catches
 - [A second reading of the tests that were changed](changed-tests.md)
