@@ -133,6 +133,7 @@ Figures here were taken to find things. The repeated ones are in [docs/performan
 - [What format 4 and its fixes cost](cost-of-format-4.md)
 - [What format 5 and its fixes cost](cost-of-format-5.md)
 - [What format 6 and its fixes cost](cost-of-format-6.md)
+- [What format 7 and its fixes cost](cost-of-format-7.md)
 - [A write at a third of its cost](a-write-at-a-third.md): the store's one path, why it has no plans, and what stands in the way
 - [Waiting for memory](waiting-for-memory.md): why the store's gains did not show in a cluster: split huge pages and missing hints
 - [Cheaper checks of memory](cheaper-checks-of-memory.md): a check for each entry, and quicker audits and checkpoints

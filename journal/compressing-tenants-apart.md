@@ -26,6 +26,8 @@ An archive's segment was compressed again with LZ4, across slots and tenants. It
 
 ## What it costs
 
+[The whole release's rates](cost-of-format-7.md) were timed apart from this.
+
 One machine with TLS, two batchers, 200,000 files and 150,000 operations a second. Each tenant was a process of `gridlog bench` with its own certificate, and all used the same volumes and batchers.
 The figures are the bytes that an acceptor received for each write, in three runs of each build, taken alternately.
 

@@ -8,8 +8,8 @@ All runs here had four cores of a machine whose load was 80 to 230.
 | Test | What it missed | Now |
 | --- | --- | --- |
 | The simulator's oracle of changes | It excused any raise of the format by one | Only the raise to the oldest served format needs no order. With the planted bug `format-is-raised-unasked`, 73 of the rolling world's 100 seeds fail |
-| `long-log-uses-up-an-acceptors-files` | Its 1.3 GB of one letter packed to a quarter | It writes noise, and its set-up fails unless the log has that size. Its planted bug is `segments-stay-open` |
-| Both `failed-sync-is-forgotten` cases | Their writes must span several pages, and had shrunk likewise | Their names are noise |
+| `long-log-uses-up-an-acceptors-files` | Its 1.3 GB of one letter packed to a quarter | It writes noise, and its set-up fails unless the log has that size. With the planted bug `segments-stay-open` it failed 3 of 3 runs, where the former case failed none |
+| Both `failed-sync-is-forgotten` cases | Their writes must span several pages, and had shrunk likewise | Their names are noise. With `last-save-not-copied` and `votes-trust-the-cache` they failed 6 of 6 runs, where the former cases failed 3 |
 | `restarted-acceptor-passes-its-memory-bound`, `wide-transactions` | A quarter of their bytes reached the log | They send noise. Their bugs were not planted |
 | Every case with a `Load` | A load that was ready late got eight attempts, however late | Over 10 s late is a failure |
 | The light tenant beside a busy planner | Its load had been halved when it failed | The first load is an expected failure |
@@ -17,7 +17,7 @@ All runs here had four cores of a machine whose load was 80 to 230.
 | The outside check | CI ran only its unit tests | CI runs `lifecycle`, and 30 s of one layout under kills, pauses and cuts. That passed 5 of 5 runs, in about 80 s |
 
 The short outside check does not judge the 2 s of a recovery. Its first trial, with that bound and all the faults, missed it once in eight faults on crowded cores. The fault suite judges those times on cores of their own.
-`interface` met all its expectations, but takes three minutes of processor time and stays out of CI.
+Later, 100 s of all 15 kinds of fault kept every promise, that bound too, in 80,801 calls. `interface` met all its expectations, but takes three minutes of processor time and stays out of CI.
 
 **A dry run does not show that a planted bug compiles.** `votes-trust-the-cache` still fitted its file, which had lost an import that the edit needs. Others may be as stale.
 
@@ -52,5 +52,6 @@ Seven cases that were meant for eight cores run in CI, since what they show is a
 | `dead-sidecars-swamp-the-batchers` | It showed, in 25 s | Its set-up measured 22 ms against a bound of 25 |
 | `full-log-refuses-reads` | It showed, in 54 s | Only 29 of 2,800 reads were slow |
 | `rebalance-plans-for-minutes`, `full-quota-shuts-its-tenant-out` | They showed, in 78 and 65 s | Their verdicts depend on the processor's speed |
-| `slow-disks-set-no-write-limit` | It showed, in 134 s | Its length |
+| `slow-disks-set-no-write-limit`, `slow-backup-lapses-its-source`, `long-log-passes-an-acceptors-bound` | They showed, in 134, 187 and 400 s | Their length |
+| `rebuild-stops-three-servers` | It showed only at its third attempt | It is not dependable |
 | `overload-leaves-a-harmful-cut`, `absent-replicas-limit-is-ignored` | Not run | They need six cores, and 16 GB |
