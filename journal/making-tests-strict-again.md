@@ -40,7 +40,7 @@ The set-up of `log-takes-a-large-snapshots-room`, and the failures at the peak, 
 
 ## The cases of open bugs
 
-Each that CI runs showed its bug at the first attempt in at least 5 runs of 5, and its control passed.
+Each that CI runs showed its bug at the first attempt in at least 5 runs of 5. Their controls passed, except three that were not run: those of `dead-shard-stops-all-writes` in its last form, `collector-never-reaches-the-last-partitions` and `lease-is-not-found-beside-a-dead-shard`.
 
 `replica-move-stops-two-servers` had shown in only 4 of 5, since about one move in seven loses its race. Slowing the other server's syncs by 50 ms raised that only to 4 in 13, and was dropped.
 It now makes up to 40 moves in place of 12, and goes on after one that is refused. The latest move that it needed was the 23rd.
