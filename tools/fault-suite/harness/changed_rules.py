@@ -8,7 +8,7 @@ import base64
 from collections.abc import Callable
 from typing import Any
 
-from .releases import NEW
+from .releases import FORMAT_4, FORMAT_5, NEW
 
 Ask = Callable[..., dict[str, Any]]
 DATA = base64.b64encode(b"x" * 4096).decode()
@@ -160,8 +160,9 @@ def outcomes(cluster: Any, prefix: str) -> list[str]:
     found: list[str] = []
 
     def floor(path: str, term: str = "1h") -> dict[str, Any]:
-        """Only the command line can ask for one."""
-        is_set, _ = cluster.give(NEW, "collect", "on", path, "--floor", term, "--timeout", "60")
+        """Only the command line can ask for one. This release's cannot reach the older clusters, which have none."""
+        program = cluster.program if cluster.program in (FORMAT_4, FORMAT_5) else NEW
+        is_set, _ = cluster.give(program, "collect", "on", path, "--floor", term, "--timeout", "60")
         return {} if is_set else {"error": "a refusal"}
 
     def ask(op: str, **fields: Any) -> dict[str, Any]:
