@@ -361,7 +361,8 @@ async fn a_removal_revokes_its_key_and_health_names_a_key_that_still_works() {
     std::fs::write(&list, format!("{original}revoked: gateway-1, web-1, wbe-2\n")).unwrap();
     assert!(said().contains("warning: web-2: it has been removed"), "{}", said());
     assert!(said().contains("warning: wbe-2: ca.pem revokes this name, but no"), "{}", said());
-    std::fs::write(&list, format!("{original}revoked: gateway-1, web-1, web-2, 'other'\n"))
+    // The nodes may have read the mistyped name, and would then miss it.
+    std::fs::write(&list, format!("{original}revoked: gateway-1, web-1, web-2, 'wbe-2'\n"))
         .unwrap();
     eventually("all to be well", || said().starts_with("All is well")).await;
 }

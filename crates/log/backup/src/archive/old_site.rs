@@ -36,10 +36,16 @@ impl Timeline {
             return Err(ArchiveError::StillGrowing(later.newest().unwrap_or(newest.slot)).into());
         }
         if !before.is_empty() {
-            let has_risen = |&(node, now): &_| before.iter().any(|it| it.0 == node && it.1 < now);
-            return match watermarks().await.iter().any(has_risen) {
-                true => Err(ArchiveError::StillServing(newest.slot).into()),
-                false => Ok(()),
+            let after = watermarks().await;
+            let mut risen = count_risen(&before, &after);
+            // A lone survivor may have cast the last votes of a leader that had just lost its quorum.
+            if risen == 1 {
+                sleep(GROWTH_WAIT).await;
+                risen = count_risen(&after, &watermarks().await);
+            }
+            return match risen {
+                0 => Ok(()),
+                _ => Err(ArchiveError::StillServing(newest.slot).into()),
             };
         }
         // With TLS, a cluster that serves tells nothing to a caller without one of its certificates.
@@ -63,6 +69,12 @@ impl Timeline {
         });
         watermarks.collect()
     }
+}
+
+/// How many acceptors have voted further.
+fn count_risen(before: &[(NodeId, Slot)], after: &[(NodeId, Slot)]) -> usize {
+    let has_risen = |&&(node, now): &&_| before.iter().any(|it| it.0 == node && it.1 < now);
+    after.iter().filter(has_risen).count()
 }
 
 /// The addresses that take a connection.
