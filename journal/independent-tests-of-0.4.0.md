@@ -1,6 +1,6 @@
 # Independent tests of 0.4.0, and of its first fixes
 
-Three independent tests of about an hour took release 0.4.0. Six of about half an hour then took the fixes. All ran on four cores each of a heavily overloaded machine, so none judged a promise about time.
+Three independent tests of about an hour took release 0.4.0. Seven of 15 to 30 minutes then took the fixes. All ran on four cores each of a heavily overloaded machine, so none judged a promise about time.
 Each find has a page in `bugs/`.
 
 ## Release 0.4.0
@@ -23,8 +23,9 @@ The checked records did not cover every promise. They left out most of those abo
 | Rollback | Three wrong outcomes, three lesser, three others | 1,900 rollbacks of 900 histories, and 138 that 0.4.0 had left half done |
 | Keys | Two that gave a volume back, one outage | A mixed cluster with TLS. Release 0.4.0 read this build's frames and archives |
 | Reverts, and the record again | One stuck process | Five checked records, with 515,000 calls and 109 faults |
+| The fixes of those finds | Two that can lose data or give a volume back, one outage, two others | A checked record with 87,000 calls and 37 faults |
 
-**The fixes of those finds have had no independent test,** apart from the finders' own scripts. Nor has any checked record been made since them.
+**The fixes of the last row's finds have had no independent test,** apart from the finder's own scripts.
 
 ## The changed tests
 
@@ -39,15 +40,16 @@ The same tests read the old tests that the fixes had changed. Most were as stric
 | `removed-key-returns-through-a-stale-node UNREVOKED=1` | It no longer shows that the new `ca.pem` ends the key | Nothing yet |
 | `waiting-txn-starves` | Its set-up accepts a tenth of the answers. It still fails on 0.2.0, in six runs of seven | It stays |
 | The rollback's test of a full quota | It no longer has a directory's quota refuse a replacement | Nothing yet |
-| The outside check's restores | They always give `--assume-contents` | The refusal has tests of its own |
+| The restores of the outside check, and of `old_folders.rs` | They always give `--assume-contents` | The refusal has tests of its own |
+| `replicas_keep_a_bounded_journal` | It writes for up to 60 s where it had 12 rounds, so nothing bounds the journal's size | Nothing yet |
 
-Nobody else has read the changes to `replicas_keep_a_bounded_journal`, to two tests of `wire::rebuild`, or to `old_folders.rs`, whose restores now give `--assume-contents`.
+Nobody else has read the change to `a_removal_revokes_its_key…`, whose last file now keeps a mistyped name, since nodes remember it.
 
 ## Leads that nobody has followed
 
 - **Reverts:** a restart between losing a seat and catching up. A revert of a sidecar's host or of an archiver.
 - **Archives:** a truncated segment probably passes `status`. Hosts may restore from another base than `init` did. A time that the clocks passed twice may go unnoticed in a partial listing. The key-value store and streams across moves.
-- **Rollback:** tenants' keys, full shards, an undo to a moment that had staged entries, a dead upload that is revived among the uploads, and a late `quota_set` on a directory that was made again.
+- **Rollback:** under quotas, 2 of 51 random histories left a live entry under a staged name, with status 1. Labels that are cut to 100 bytes. Tenants' keys, full shards, an undo to a moment that had staged entries, a dead upload that is revived among the uploads, and a late `quota_set` on a directory that was made again.
 - **Import:** a killed import's command that lands late. A volume that is emptied, deleted and imported again gets its files again.
 - **Keys:** a `granted:` line for an administrator seems to take nothing, silently. A stale gateway with a stale sidecar may give advice that names a taken volume's paths.
 - **Format 7:** 150 shards, wide commands through sidecars, and renewals at a gateway that is short of memory. `changed_rules.py` lacks the rules for full shards, wide records, deep renames, streams and expected leases.

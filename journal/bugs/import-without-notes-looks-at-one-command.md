@@ -6,6 +6,6 @@
 
 **Cause.** It looked at one batch, which is bounded in bytes.
 
-**Fix.** Batches wait until 4,096 files with data have been looked for, or the volume's part of the listing has ended. At most 64 wait. [What is left](import-without-notes-can-give-data-twice.md) is open.
+**Fix.** Batches wait until 4,096 files with data have been looked for, or the listing has ended. At most 64 wait. [What is left](import-without-notes-can-give-data-twice.md) is open.
 
 **Test.** `without_notes_it_looks_beyond_its_first_command` in `crates/cli/tests/commands/import_again.rs`.

@@ -69,6 +69,11 @@ impl Destinations {
         earlier.look_at(&self.namespace, batch).await.with_context(|| cannot_import(path))
     }
 
+    pub fn is_looking_in(&self, volume: &str) -> bool {
+        let earlier = self.volumes.get(volume).and_then(|it| it.earlier.as_ref());
+        earlier.is_some_and(Earlier::is_looking)
+    }
+
     pub async fn of(&mut self, batch: &Batch) -> anyhow::Result<Destination> {
         let (namespace, path) = (self.namespace.clone(), batch.volume());
         let Some(volume) = self.volumes.get_mut(path).filter(|_| batch.has_data) else {

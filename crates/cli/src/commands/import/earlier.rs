@@ -48,10 +48,10 @@ impl Earlier {
         Earlier { noted, began, left, looked_for: 0, is_unnoted: false }
     }
 
-    /// Looks for signs of an import that left no notes here. Returns whether the batch should wait, because
-    /// later files may still show one.
+    /// Looks for signs of an import that left no notes here. Returns whether it has looked for any of the
+    /// batch's files, which should then wait while it [is looking](Self::is_looking).
     pub async fn look_at(&mut self, namespace: &Namespace, batch: &Batch) -> Result<bool, Error> {
-        if self.is_unnoted || self.looked_for >= FILES_TO_LOOK_FOR {
+        if !self.is_looking() {
             return Ok(false);
         }
         let Noted { made, unanswered, .. } = &self.noted;
@@ -60,7 +60,12 @@ impl Earlier {
         self.looked_for += files.len();
         let is_earlier = |id: u64| self.began.is_none_or(|it| id <= it.0);
         self.is_unnoted = present(namespace, &files).await?.iter().any(|it| is_earlier(it.1));
-        Ok(!files.is_empty() && !self.is_unnoted && self.looked_for < FILES_TO_LOOK_FOR)
+        Ok(!files.is_empty())
+    }
+
+    /// Whether later files may still show such an import.
+    pub fn is_looking(&self) -> bool {
+        !self.is_unnoted && self.looked_for < FILES_TO_LOOK_FOR
     }
 
     pub async fn judge(&mut self, namespace: &Namespace, batch: &Batch) -> Result<Withheld, Error> {

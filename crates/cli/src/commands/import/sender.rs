@@ -28,8 +28,8 @@ pub struct Sender {
     namespace: Namespace,
     destinations: Destinations,
     bar: ProgressBar,
-    /// Sections of one volume that wait for more of the listing. See [`Destinations::look_at`].
-    waiting: Vec<Section>,
+    /// The sections that have not been sent, each with what [`Destinations::look_at`] said of it.
+    waiting: VecDeque<(Section, bool)>,
     in_flight: VecDeque<JoinHandle<anyhow::Result<(Section, Destination, u64)>>>,
     reported: Instant,
     created: u64,
@@ -51,7 +51,7 @@ pub struct Totals {
 
 impl Sender {
     pub fn new(namespace: Namespace, destinations: Destinations, bar: ProgressBar) -> Sender {
-        let (waiting, in_flight, reported) = (Vec::new(), VecDeque::new(), Instant::now());
+        let (waiting, in_flight, reported) = (VecDeque::new(), VecDeque::new(), Instant::now());
         Sender {
             namespace,
             destinations,
@@ -94,25 +94,25 @@ impl Sender {
         if section.batch.is_empty() && section.dropped.is_empty() {
             return Ok(());
         }
-        if self.waiting.last().is_some_and(|it| it.batch.volume() != section.batch.volume()) {
-            self.send_waiting().await?;
-        }
         let should_wait = self.destinations.look_at(&section.batch).await?;
-        self.waiting.push(section);
-        if !should_wait || self.waiting.len() >= MOST_WAITING {
-            self.send_waiting().await?;
-        }
-        Ok(())
+        self.waiting.push_back((section, should_wait));
+        self.send_waiting(MOST_WAITING).await
     }
 
     /// Waits until every section has been sent and accounted for.
     pub async fn flush(&mut self) -> anyhow::Result<()> {
-        self.send_waiting().await?;
+        self.send_waiting(0).await?;
         self.settle(0).await
     }
 
-    async fn send_waiting(&mut self) -> anyhow::Result<()> {
-        for section in std::mem::take(&mut self.waiting) {
+    /// Sends the first sections that need not wait, and as many more as leave at most `leaving`.
+    async fn send_waiting(&mut self, leaving: usize) -> anyhow::Result<()> {
+        while let Some((section, should_wait)) = self.waiting.front()
+            && !(*should_wait
+                && self.waiting.len() <= leaving
+                && self.destinations.is_looking_in(section.batch.volume()))
+            && let Some((section, _)) = self.waiting.pop_front()
+        {
             self.settle(if section.batch.must_follow { 0 } else { BATCHES_IN_FLIGHT - 1 }).await?;
             let to = self.destinations.of(&section.batch).await?;
             self.in_flight.push_back(tokio::spawn(async move {

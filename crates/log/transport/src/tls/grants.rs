@@ -37,7 +37,10 @@ impl History {
         let Some(last) = lines.last() else { return };
         let is_known = self.files.iter().any(|it| it.starts_with(&lines));
         let is_agreed = self.agreed.last().is_none_or(|it| *it == self.applied);
-        let is_appended = is_agreed && !is_known && lines.starts_with(&self.agreed);
+        // After a file has been tidied, an older one can seem to go on from it.
+        let is_new = |start| !self.files.iter().any(|it| it.starts_with(start));
+        let goes_on = lines.get(..=self.agreed.len()).is_some_and(is_new);
+        let is_appended = is_agreed && goes_on && lines.starts_with(&self.agreed);
         self.applied = if is_appended { last.clone() } else { common(&self.applied, last) };
         if self.applied == *last {
             self.agreed.clone_from(&lines);
@@ -222,6 +225,8 @@ mod tests {
         assert_eq!(after(&["abc ab", "abc bc", "abc ab abd"]), "b");
         assert_eq!(after(&["a ab", "a"]), "a");
         assert_eq!(after(&["a ab a", "a", "a ab"]), "a");
+        assert_eq!(after(&["a ab a", "a", "a ab abc"]), "a");
+        assert_eq!(after(&["a ab a", "a", "a ac"]), "ac");
         // Once a file agrees again, a further line counts.
         assert_eq!(after(&["a", "ab", "ab a", "ab a ac"]), "ac");
         assert_eq!(after(&["ab a", "ab b", "ab b ", "ab b  b"]), "b");
