@@ -87,6 +87,14 @@ fn fill_disks(
     let events = machine::take_witnessed();
     let steps = events.iter().filter(|it| !matches!(it, Event::Tree(TreeEvent::Changed { .. })));
     let aborts = steps.rev().take_while(|it| matches!(it, Event::Aborted { .. })).count();
+    // A replay is one more replica, and may be the first to load a checkpoint that is wrong.
+    let differs = matches!(outcome, Err(gridlog_backup::Error::OtherState { .. }));
+    require!(
+        Agreement,
+        !differs,
+        "a replay of the backup of slot {} has another state",
+        manifest.slot
+    );
     require!(Backup, outcome.is_ok(), "the backup of slot {}: {outcome:?}", manifest.slot);
     Ok(aborts)
 }
