@@ -1,5 +1,24 @@
 # What format 7 and its fixes cost
 
+With production settings the fixes cost nothing that these runs can show. The log alone and many tenants have not been timed on a calm host.
+
+## On a calm host
+
+Release 0.4.0 (`3669940f`) and `8276d5ab` ran the first command below alternately, on 32 cores that waited at most 2.2 s for the host's in a run. Nothing was refused or wrong.
+
+| Build | One volume at a million a second: p99 of writes and reads, ms | CPU an operation, µs | Holds, thousands a second |
+| --- | --- | --: | --: |
+| 0.4.0 | 12.7, 8.1 | 15.31 | 1,980 |
+| New | 11.7, 7.3 | 15.32 | 1,650 |
+| 0.4.0 | 11.2, 7.0 | 15.30 | 1,980 |
+| New | 11.7, 7.2 | 14.99 | 1,980 |
+| 0.4.0 | 10.8, 6.8 | 14.75 | 1,815 |
+| New | 11.4, 7.1 | 14.90 | 1,980 |
+
+The new build's worst run missed 1,815 with a p99 of 20.3 ms.
+
+## An earlier try, on a noisy host
+
 **These runs settle nothing.** Both builds varied by a factor of 1.5 or more, and the new one had the lower medians. Its best run equals the old build's best on one volume, and is 9% below it on `kv`.
 
 Release 0.4.0 (`3669940f`) and `44116e8b` ran alternately, three times each, on a virtual machine of 32 cores that ran nothing else. Its host had other tenants.
@@ -22,4 +41,4 @@ The runs are in their order. Rates are thousands a second, and CPU is in µs an 
 
 - **In the two calmest runs,** the fourth and fifth, the new build took 4% more CPU at a million a second, and held the same rate. On `kv` it held one step of the search less.
 - **The last run is not explained.** Its cores hardly waited, and it held under 40% of the best rates. The host may have been slow in a way that the wait does not show, or the new build may have stalls that the old one lacks.
-  The search goes down at each trial that misses its p99, so a few stalls lower its result a long way. It needs more runs.
+  The search goes down at each trial that misses its p99, so a few stalls lower its result a long way. It did not recur on the calm host.

@@ -44,6 +44,7 @@ The same tests read the old tests that the fixes had changed. Most were as stric
 | `replicas_keep_a_bounded_journal` | It writes for up to 60 s where it had 12 rounds, so nothing bounds the journal's size | Nothing yet |
 
 Nobody else has read the change to `a_removal_revokes_its_key…`, whose last file now keeps a mistyped name, since nodes remember it.
+Nor has anybody read the change by which the simulator calls a backup that replays to another state a disagreement. The test kit's planted flaw had come to show there first.
 
 ## Leads that nobody has followed
 
